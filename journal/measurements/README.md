@@ -26,5 +26,27 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-new-protocol](breaking-the-new-protocol.md) | 2027-01-08 | Whether finality, floors, watermarks, racks and late parts hold together. |
 | [breaking-the-bypass](breaking-the-bypass.md) | 2027-01-08 | Whether the bypass, results before a replay, and expiry after a short freeze hold. |
 | [breaking-the-reader](breaking-the-reader.md) | 2027-01-08 | Whether the promises hold with the reader and the batch path, on each route and through the library. |
-| [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. |
-| [figures-with-the-reader](figures-with-the-reader.md) | 2027-01-08 | Short runs against 0.3.0 and Valkey Cluster with 40 bidders, and alone with 10. |
+| [breaking-the-last-repairs](breaking-the-last-repairs.md) | 2027-01-08 | Whether five late fixes, the ageing of ids, field expiry and a restore under load hold. |
+| [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. Replaced by [figures-with-the-reader](figures-with-the-reader.md). |
+| [breaking-the-write-path](breaking-the-write-path.md) | 2027-01-08 | Whether reading a log before its fence, the sliced write path, the deferred inventory and the changed tests hold. |
+| [reading-the-late-changes](reading-the-late-changes.md) | 2027-01-08 | Whether the last changes to the port, failover, admission and cleaning hold, by reading alone. |
+| [figures-with-the-reader](figures-with-the-reader.md) | 2027-01-08 | Short runs against 0.3.0 and Valkey Cluster with 40 bidders, and alone with 10. Replaced by [figures-release-4](figures-release-4.md). |
+| [ledger-lag](ledger-lag.md) | 2027-01-08 | At 520,000 spends a second a ledger is short of CPU on a shared core, keeps up on one of its own, and costs `auction-ids` little. |
+| [seeds-and-excuses](seeds-and-excuses.md) | 2027-01-08 | Which seeds still fail, and where the simulator excuses more than the promises allow. |
+| [a-billion-keys](a-billion-keys.md) | 2027-01-08 | A miss of the target rate on 73 machines, against Valkey Cluster, and five faults that only a network showed. |
+| [following-the-manual](following-the-manual.md) | 2027-01-08 | Whether each recipe works as written, and whether the scripts of old bugs still hold. |
+| [operations-and-load](operations-and-load.md) | 2027-01-08 | Every operation beside Valkey, and the rate of one `load`. Partly replaced by [loads-that-announce-their-size](../design/tables/loads-that-announce-their-size.md). |
+| [promise-check-money](promise-check-money.md) | 2027-01-08 | Whether spends, caps, expiry and the feed agree with the clients' record through faults. |
+| [cleaning-for-minutes](cleaning-for-minutes.md) | 2027-01-08 | What cleaning costs in the steady state, and whether anything builds up. |
+| [routes-callers-and-workloads](routes-callers-and-workloads.md) | 2027-01-08 | Where each route wins, plain calls against a pipeline, and the other workloads against 8d0e52a. |
+| [figures-release-4](figures-release-4.md) | 2027-01-08 | Runs of full length for 0.4.0 against Valkey Cluster, beside 0.3.0, the first version and the model. Replaced by [figures-release-4-guided](figures-release-4-guided.md). |
+| [figures-release-4-again](figures-release-4-again.md) | 2027-01-09 | Full shape on the last code of 0.4.0: the library and the port pass 5M, and Valkey Cluster fails 3.5M. Replaced by [figures-release-4-guided](figures-release-4-guided.md). |
+| [final-check-0.4.0](final-check-0.4.0.md) | 2027-01-08 | Every scenario, the seeds and the promises on the last code. |
+| [margins-of-the-scenarios](margins-of-the-scenarios.md) | 2027-01-08 | Which fault scenarios come nearest to their limits on time, and what gave them slack. |
+| [breaking-early-rounds-and-upgrades](breaking-early-rounds-and-upgrades.md) | 2027-01-09 | Whether early ends of cleaning rounds, the held reader and cleaning in an upgrade hold, and the last promise check. |
+| [breaking-disputes](breaking-disputes.md) | 2027-01-09 | Whether disputed slots, a crowded pool, announced loads and the last changes hold, two wrong answers in an upgrade, and a check of the promises that is kept. |
+| [breaking-stale-cells-and-ousting](breaking-stale-cells-and-ousting.md) | 2027-01-09 | Four more wrong answers in an upgrade, all fixed, and the check of the promises after the last changes. |
+| [figures-release-4-guided](figures-release-4-guided.md) | 2027-01-09 | The guided build of 0.4.0: with 40 bidders the library passes 7M, the port 6M and Valkey Cluster 3.5M. |
+| [figures-release-4-last](figures-release-4-last.md) | 2027-01-09 | The last commit of 0.4.0: the library passes 7M in only one run of three, the port passes 6M and Valkey Cluster 3.5M, and requests fail just after a kill. |
+| [breaking-the-ceiling-and-the-planner](breaking-the-ceiling-and-the-planner.md) | 2027-01-09 | Whether the ceiling on the period and ownership at any rate hold under faults, repair on thin links, and the check of the promises after them. |
+| [checking-the-waking-runner](checking-the-waking-runner.md) | 2027-01-09 | Whether the fault runner is as strict with its cores kept awake. It caught both sabotaged stores, but excuses more of `short_ms` on a busy host. |

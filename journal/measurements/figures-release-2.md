@@ -1,5 +1,7 @@
 # The figures of release 0.2.0
 
+> Replaced by [figures-with-the-reader](figures-with-the-reader.md).
+
 Date: 2027-01-08
 
 These runs were made for 0.2.0. [Performance](../../docs/performance.md) has the present figures.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod files;
+mod heap;
 mod output;
 mod serve;
 mod settings;
@@ -84,7 +85,10 @@ fn run() -> Result<()> {
         Command::Bench(args) => hotshard_bench::run(*args),
         Command::MemoryServer(args) => serve::memory_server::run(args),
         Command::Coordinator(args) => serve::coordinator::run(args),
-        Command::Node(args) => serve::node::run(args),
+        Command::Node(args) => {
+            heap::keep_warm()?;
+            serve::node::run(args)
+        }
         Command::Ledger(args) => serve::ledger::run(args),
     }
 }

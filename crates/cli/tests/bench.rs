@@ -102,7 +102,7 @@ fn untidy_traffic_gets_right_answers_through_either_interface() {
 
 #[test]
 fn every_caller_shares_a_generators_load_among_its_threads() {
-    for caller in ["pipeline", "drive", "threads", "tokio"] {
+    for caller in ["pipeline", "arm", "drive", "threads", "tokio"] {
         in_turn(|dir| {
             let flags = format!("--caller {caller} --generator-threads 2 --nodes 2 --rate 20k");
             let report = right_report(dir, &format!("storm {flags} {LIGHT}"));

@@ -35,7 +35,7 @@ pub struct Config {
     pub remember_ids_for: Duration,
     /// The rack or zone in which this node runs, so that `status` can tell what its loss would take.
     pub rack: Option<crate::Rack>,
-    /// The most threads that the node keeps busy, from 1 to [`Self::MOST_THREADS`]. It needs only one.
+    /// Has no effect, since a node works on one thread. It must be from 1 to [`Self::MOST_THREADS`].
     pub threads: usize,
     /// Settings for unusual networks.
     pub tuning: Tuning,
@@ -70,7 +70,7 @@ pub enum JoinError {
 }
 
 impl Config {
-    /// Each thread has a connection to each memory server, which takes 1,024 in all.
+    /// The highest [`threads`](Self::threads).
     pub const MOST_THREADS: usize = 8;
 
     /// The default of [`listen`](Self::listen), which leaves the choice to the node.

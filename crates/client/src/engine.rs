@@ -19,6 +19,8 @@ use crate::shared::Shared;
 
 /// The status is published at most this often.
 const STATUS_GAP: Duration = Duration::from_millis(5);
+/// The node gets a burst of writes in pieces of so many.
+const PIECE: usize = 256;
 
 pub(crate) struct Engine {
     node: Node,
@@ -106,8 +108,8 @@ impl Engine {
         if orders.leave {
             self.node.leave();
         }
-        if orders.show_placements {
-            self.show_placements();
+        if orders.show_map {
+            self.shared.map_readers.take().for_each(|read| read(self.node.map()));
         }
         let start = Moment(clock::boot_nanos());
         let input = !self.events.is_empty() || !self.outputs.jobs.arrived.is_empty();
@@ -162,11 +164,17 @@ impl Engine {
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         let prompt = self.node.starts_writes_promptly(now.moment);
-        let writes = std::iter::from_fn(|| self.outputs.jobs.start_write(now.moment, prompt));
-        self.node.submit_writes(writes, now);
-        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next() {
-            self.node.submit(ticket, job, deadline, now);
+        let Outputs { links, jobs } = &mut self.outputs;
+        let mut has_more = true;
+        while std::mem::take(&mut has_more) {
+            let writes = (1..=PIECE).map_while(|nth| {
+                has_more = nth == PIECE;
+                jobs.start_write(now.moment, prompt)
+            });
+            self.node.submit_writes(writes, now);
+            links.show_life(&mut self.node);
         }
+        self.node.submit_all(std::iter::from_fn(|| jobs.start_next()), now);
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);
         self.outputs.jobs.time_finished(&self.shared.latencies);
         self.outputs.jobs.send_drafts(self.node.batches(), now.moment);
@@ -176,15 +184,6 @@ impl Engine {
         let socket_time = std::mem::take(&mut self.outputs.links.socket_time);
         self.node.add_busy((end - start).saturating_sub(socket_time));
         end
-    }
-
-    fn show_placements(&self) {
-        let map = self.node.map();
-        for caller in self.shared.placements_for.take() {
-            let placements = map.shards.iter().map(|shard| shard.placement).collect();
-            // The caller may have stopped waiting.
-            let _ = caller.send((map.settings.seed, placements));
-        }
     }
 
     fn publish_status(&mut self, now: Moment) {

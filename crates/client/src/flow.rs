@@ -2,6 +2,9 @@
 //!
 //! A bulk job keeps a fixed number of writes in flight, so holding them back only slows it. Live
 //! writes come at their own pace, so holding them back makes their number grow.
+//!
+//! That cannot be seen while a server leaves a caller's writes in its socket, since the fixed number is
+//! then the server's own. Such a caller is judged by the [`Pace`] that it had before.
 
 use std::time::Duration;
 
@@ -23,23 +26,69 @@ const SPAN: Duration = Duration::from_millis(20);
 /// so the number doubles with each wrong verdict, up to this many times.
 const LEVEL_SPANS: u32 = 2;
 const MOST_DOUBLINGS: u32 = 6;
+/// The least time over which a pace is taken. A bulk job outruns its server sooner.
+const PERIOD: Duration = Duration::from_millis(50);
+/// The silence after which nothing is left of a pace. It outlasts a failover, or a pause of the caller.
+const MEMORY: Duration = Duration::from_secs(30);
+/// How many times its pace a live caller may have, since a surge may be why it is kept waiting.
+const SURGE: f64 = 4.0;
+
+/// How fast a caller makes live writes while its server keeps up with it.
+#[derive(Debug, Default)]
+struct Pace {
+    /// Writes a second, in its busiest period of late.
+    rate: f64,
+    /// How many more writes that accounts for than have been taken, as of `since`.
+    arrears: f64,
+    /// The period's start, its writes, and those of them that passed for live.
+    since: Moment,
+    writes: u32,
+    live: u32,
+    /// Whether the server has fallen behind in this period, and in the one before.
+    is_behind: bool,
+    was_behind: bool,
+}
+
+impl Pace {
+    /// Takes note of a write, and says whether it may be a live one that was kept waiting.
+    #[inline]
+    fn explains_write(&mut self, now: Moment) -> bool {
+        if now >= self.since + PERIOD {
+            self.end_period(now);
+        }
+        self.writes += 1;
+        (self.is_behind || self.was_behind) && self.arrears_at(now) > 0.0
+    }
+
+    fn arrears_at(&self, now: Moment) -> f64 {
+        self.arrears + SURGE * self.rate * (now - self.since).as_secs_f64() - f64::from(self.writes)
+    }
+
+    fn end_period(&mut self, now: Moment) {
+        if !self.is_behind {
+            let length = now - self.since;
+            let faded = self.rate * (1.0 - length.div_duration_f64(MEMORY));
+            self.rate = faded.max(f64::from(self.live) / length.as_secs_f64());
+            self.arrears = 0.0;
+        }
+        let (rate, arrears, was_behind) = (self.rate, self.arrears_at(now), self.is_behind);
+        *self = Self { rate, arrears, since: now, was_behind, ..Self::default() };
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 enum Verdict {
     #[default]
     Few,
     /// Taken for bulk, while its onset lasts.
-    Filling {
-        since: Moment,
-    },
+    Filling { since: Moment },
     Bulk {
         window: u32,
+        /// When it last passed for live. No write waits for longer than it has been since, so a wrong verdict costs little.
+        was_live: Moment,
     },
     /// Its peaks have been about `level` for `spans` in a row.
-    Live {
-        level: u32,
-        spans: u32,
-    },
+    Live { level: u32, spans: u32 },
 }
 
 /// One caller's stream of jobs, such as a pipeline's or a connection's.
@@ -49,6 +98,7 @@ enum Verdict {
 #[derive(Debug, Default)]
 pub struct Flow {
     verdict: Verdict,
+    pace: Pace,
     wrong_verdicts: u32,
     in_flight: u32,
     span_ends: Moment,
@@ -78,42 +128,66 @@ impl Flow {
         self.in_flight = self.in_flight.saturating_sub(1);
     }
 
+    /// Takes note that the caller may have more jobs than its server takes from it now.
+    #[inline]
+    pub fn fall_behind(&mut self) {
+        self.pace.is_behind = true;
+    }
+
+    /// Whether its writes in flight are fewer than `most`, and than it makes in `time` at its own pace.
+    #[inline]
+    pub fn is_within(&self, time: Duration, most: u32) -> bool {
+        self.in_flight < most && f64::from(self.in_flight) < self.pace.rate * time.as_secs_f64()
+    }
+
     pub(crate) fn begin_write_at(&mut self, now: Moment) -> Duration {
         if let Verdict::Filling { since } = self.verdict
             && now - since >= ONSET.0.max(ONSET.1 * self.peak)
         {
-            self.verdict = Verdict::Bulk { window: self.peak };
+            self.verdict = Verdict::Bulk { window: self.peak, was_live: Moment(0) };
         }
         if now >= self.span_ends && !matches!(self.verdict, Verdict::Filling { .. }) {
-            self.end_span();
+            self.end_span(now);
             self.span_ends = now + SPAN;
         }
         (self.in_flight, self.writes) = (self.in_flight + 1, self.writes.saturating_add(1));
         self.peak = self.peak.max(self.in_flight);
+        let is_in_arrears = self.pace.explains_write(now);
         self.verdict = match self.verdict {
+            _ if is_in_arrears && self.in_flight >= MANY => Verdict::Live { level: 0, spans: 0 },
             Verdict::Few if self.in_flight >= MANY && self.writes > self.excused => {
-                Verdict::Filling { since: now }
+                // Live writes whose number is near `MANY` would otherwise be held each time they pass it.
+                match self.wrong_verdicts {
+                    0 => Verdict::Filling { since: now },
+                    _ => Verdict::Live { level: 0, spans: 0 },
+                }
             }
-            Verdict::Bulk { window } if self.in_flight > window + window / 4 => {
+            Verdict::Bulk { window, .. } if self.in_flight > window + window / 4 => {
                 self.wrong_verdicts = (self.wrong_verdicts + 1).min(MOST_DOUBLINGS);
                 Verdict::Live { level: 0, spans: 0 }
             }
             same => same,
         };
         match self.verdict {
-            Verdict::Filling { .. } | Verdict::Bulk { .. } => PATIENCE * self.in_flight,
-            Verdict::Few | Verdict::Live { .. } => Duration::ZERO,
+            Verdict::Filling { .. } => PATIENCE * self.in_flight,
+            Verdict::Bulk { was_live, .. } => {
+                (PATIENCE * self.in_flight).min(now - was_live + PATIENCE)
+            }
+            Verdict::Few | Verdict::Live { .. } => {
+                self.pace.live += 1;
+                Duration::ZERO
+            }
         }
     }
 
-    fn end_span(&mut self) {
+    fn end_span(&mut self, now: Moment) {
         let peak = std::mem::take(&mut self.peak);
         let may_be_bulk = peak >= MANY && self.writes > self.excused;
         // Half is kept, so that the first writes of a span are not judged by no lookups at all.
         (self.writes, self.excused) = (self.writes / 2, self.excused / 2);
         self.verdict = match self.verdict {
-            Verdict::Bulk { window } if may_be_bulk => {
-                Verdict::Bulk { window: window.min(peak.max(window - window / 8)) }
+            Verdict::Bulk { window, was_live } if may_be_bulk => {
+                Verdict::Bulk { window: window.min(peak.max(window - window / 8)), was_live }
             }
             // Chance moves a count by about its square root.
             Verdict::Live { level, spans }
@@ -121,7 +195,7 @@ impl Flow {
             {
                 match spans + 1 < LEVEL_SPANS << self.wrong_verdicts.saturating_sub(1) {
                     true => Verdict::Live { level, spans: spans + 1 },
-                    false => Verdict::Bulk { window: peak },
+                    false => Verdict::Bulk { window: peak, was_live: now },
                 }
             }
             Verdict::Live { .. } => Verdict::Live { level: peak, spans: 0 },
@@ -216,6 +290,86 @@ mod tests {
         let waits = (0..2048).map(|nth| flow.begin_write_at(Moment(nth * 50_000)));
         let waits = Vec::from_iter(waits.filter(|wait| !wait.is_zero()));
         assert!(waits.len() < 200 && waits.iter().all(|wait| wait.as_millis() < 60), "{waits:?}");
+    }
+
+    #[test]
+    fn live_writes_that_come_in_waves_are_held_in_the_first_only() {
+        let (mut model, waves) = (model(8), |now, _| [2, 2, 2, 30][now as usize / 25 % 4]);
+        assert!(model.run(100, 0, waves) > 0.0);
+        assert_eq!(model.run(5000, 0, waves), 0.0);
+    }
+
+    #[test]
+    fn steady_live_writes_that_look_like_a_window_wait_only_briefly() {
+        let (mut flow, mut longest) = (Flow::default(), Duration::ZERO);
+        for nth in 0..20_000 {
+            // Once one is held, no more are answered.
+            if nth >= 500 && longest.is_zero() {
+                flow.end_write();
+            }
+            let wait = flow.begin_write_at(Moment(nth * 50_000));
+            longest = longest.max(wait * u32::from(nth >= 500));
+        }
+        assert!((1..10).contains(&longest.as_millis()), "{longest:?}");
+    }
+
+    /// A server that takes 2,048 writes at a time. Runs it while the caller adds `rate` a millisecond to
+    /// its `backlog`, and returns the share of the milliseconds in which writes were held.
+    fn serve(model: &mut Model, millis: u64, rate: usize, backlog: &mut usize) -> f64 {
+        let held = (0..millis).filter(|_| {
+            *backlog += rate;
+            let taken = (2048 - model.held - model.ends.len()).min(*backlog);
+            *backlog -= taken;
+            let share = model.run(1, 0, |_, _| taken);
+            if *backlog > 0 {
+                model.flow.fall_behind();
+            }
+            share > 0.0
+        });
+        held.count() as f64 / millis as f64
+    }
+
+    #[test]
+    fn live_writes_catch_up_after_they_have_filled_their_servers_window() {
+        let (mut model, mut backlog) = (model(10), 0);
+        serve(&mut model, 1000, 40, &mut backlog);
+        model.latency = 200;
+        serve(&mut model, 5000, 40, &mut backlog);
+        assert!(backlog > 100_000);
+        model.latency = 10;
+        serve(&mut model, 2000, 40, &mut backlog);
+        assert_eq!(backlog, 0);
+    }
+
+    #[test]
+    fn live_writes_catch_up_after_a_pause_of_either_side() {
+        for pause in [100, 1000, 10_000] {
+            let (mut model, mut backlog) = (model(1), 0);
+            serve(&mut model, 1000, 40, &mut backlog);
+            (model.now, backlog) = (model.now + pause, 40 * pause as usize);
+            serve(&mut model, 1000, 40, &mut backlog);
+            assert_eq!(backlog, 0, "after {pause} ms");
+        }
+    }
+
+    /// A known issue: with no pace, they cannot be told from a pipe.
+    #[test]
+    #[should_panic(expected = "still behind")]
+    fn live_writes_that_begin_with_a_backlog_catch_up() {
+        let mut backlog = 10_000;
+        serve(&mut model(10), 5000, 40, &mut backlog);
+        assert_eq!(backlog, 0, "still behind");
+    }
+
+    #[test]
+    fn an_endless_pipe_is_bulk_unless_its_caller_was_lately_as_busy() {
+        for (rate, silence) in [(0, 0), (1, 0), (40, 60_000)] {
+            let mut model = model(10);
+            serve(&mut model, 1000, rate, &mut 0);
+            model.now += silence;
+            serve(&mut model, 2000, 0, &mut { usize::MAX });
+            assert!(serve(&mut model, 5000, 0, &mut { usize::MAX }) > 0.99, "after {rate}");
+        }
     }
 
     #[test]

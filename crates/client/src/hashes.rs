@@ -33,8 +33,8 @@ impl Store {
         fields: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
         expiry: Expiry,
     ) -> Pending<Outcome> {
-        let fields = fields.into_iter().collect();
-        self.write(key, Write::PutHash { fields, condition: Condition::Always, expiry })
+        let (fields, condition) = (fields.into_iter().collect(), Condition::Always);
+        self.write(key, Write::PutHash { fields, condition, expiry })
     }
 
     /// Sets these fields and keeps the others. [`Outcome::number`] counts those that are new.

@@ -1,40 +1,76 @@
 //! Which thread runs the engine: the node's own, or a caller that has taken over from it.
 
-use std::sync::atomic::AtomicU64;
+use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_link::clock::boot_nanos;
 use parking_lot::Mutex;
+use rustix::process::getpriority_process;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::engine::Engine;
+use crate::habits::Threads;
+use crate::mailbox::Mailbox;
 use crate::shared::Shared;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
-const STANDBY: Duration = Duration::from_millis(2);
+pub(crate) const STANDBY: Duration = Duration::from_millis(2);
+/// It tells its CPU time this often, which takes a system call.
+const TELL_EVERY: Duration = Duration::from_millis(5);
+
+// The helm that this thread took last.
+thread_local!(static TAKEN: RefCell<Weak<Helm>> = const { RefCell::new(Weak::new()) });
 
 pub(crate) struct Helm {
     /// `None` once the node has stopped.
     engine: Mutex<Option<Engine>>,
     /// Until when the node's own thread leaves the engine alone, or zero.
     lent_until: AtomicU64,
+    /// The [thread](this_thread) that drove last.
+    driver: AtomicUsize,
+    own: OnceLock<Thread>,
+    /// Of the node's own thread.
+    cpu_nanos: AtomicU64,
+    nice: i32,
+    has_one_core: bool,
 }
 
 impl Helm {
     pub fn new(engine: Engine) -> Self {
-        Self { engine: Mutex::new(Some(engine)), lent_until: AtomicU64::new(0) }
+        Self {
+            engine: Mutex::new(Some(engine)),
+            lent_until: AtomicU64::new(0),
+            driver: AtomicUsize::new(0),
+            own: OnceLock::new(),
+            cpu_nanos: AtomicU64::new(0),
+            nice: nice(),
+            has_one_core: thread::available_parallelism().is_ok_and(|cores| cores.get() == 1),
+        }
     }
 
     /// The life of the node's own thread.
     pub fn run(&self) {
         hotshard_link::ask_for_short_slices();
+        self.own.get_or_init(thread::current);
+        let mut told = Moment(0);
         loop {
             let until = self.lent_until.load(Relaxed);
             if until == 0 {
-                if !step(&mut self.engine.lock(), Moment::NEVER) {
+                // A driver that was only slow has renewed the loan by the time that it lets go.
+                let mut engine = self.engine.lock();
+                if self.lent_until.load(Relaxed) == 0 && !step(&mut engine, Moment::NEVER) {
                     return;
+                }
+                drop(engine);
+                let now = Moment(boot_nanos());
+                if now - told >= TELL_EVERY {
+                    self.cpu_nanos.store(cpu_nanos(), Relaxed);
+                    told = now;
                 }
                 continue;
             }
@@ -45,28 +81,112 @@ impl Helm {
         }
     }
 
-    /// Ends the loan, and says whether there was one. The own thread must then be unparked.
-    pub fn give_back(&self) -> bool {
-        self.lent_until.swap(0, Relaxed) != 0
+    /// Ends any loan.
+    pub fn give_back(&self) {
+        if self.lent_until.swap(0, Relaxed) != 0 {
+            self.own.get().into_iter().for_each(Thread::unpark);
+        }
     }
 
-    /// Runs one step on this thread, which may sleep for up to `wait`.
-    pub fn drive(&self, shared: &Shared, wait: Duration) {
+    /// Whether no other thread drives.
+    #[inline]
+    pub fn is_free(&self) -> bool {
+        self.driver.load(Relaxed) == this_thread() || self.lent_until.load(Relaxed) == 0
+    }
+
+    /// The calling thread and the node's own.
+    pub fn threads(&self) -> Threads {
+        Threads {
+            cpu_time: Duration::from_nanos(cpu_nanos() + self.cpu_nanos.load(Relaxed)),
+            queued: queued().unwrap_or_default(),
+            share_one_core: self.has_one_core,
+            caller_yields: nice() > self.nice,
+        }
+    }
+
+    /// Runs one step on this thread, if it gets the engine within `patience`. While `mailbox` is empty, the
+    /// step may sleep for up to `wait`.
+    pub fn drive(
+        self: &Arc<Self>,
+        shared: &Shared,
+        mailbox: &Mailbox,
+        wait: Duration,
+        patience: Duration,
+    ) {
         let until = Moment(boot_nanos()) + wait;
+        self.driver.store(this_thread(), Relaxed);
+        let _ = TAKEN.try_with(|taken| taken.replace(Arc::downgrade(self)));
         if self.lent_until.swap((until + STANDBY).0, Relaxed) == 0 {
             shared.wake();
         }
-        if let Some(mut engine) = self.engine.try_lock_for(wait.max(STANDBY)) {
-            step(&mut engine, until);
+        let mut engine = self.engine.try_lock_for(patience);
+        if let Some(engine) = &mut engine {
+            step(engine, if mailbox.is_filled() { until.before(wait) } else { until });
         }
-        if !wait.is_zero() {
-            self.lent_until.store((Moment(boot_nanos()) + STANDBY).0, Relaxed);
-        }
+        self.lent_until.store((Moment(boot_nanos()) + STANDBY).0, Relaxed);
     }
+}
+
+/// For a thread that is about to sleep. Nobody would run a node that it has just driven until the loan ended.
+pub(crate) fn let_go() {
+    if let Ok(Some(helm)) = TAKEN.try_with(|taken| taken.take().upgrade())
+        && helm.driver.load(Relaxed) == this_thread()
+    {
+        helm.give_back();
+    }
+}
+
+/// Zero for one that is ending.
+#[inline]
+fn this_thread() -> usize {
+    TAKEN.try_with(|taken| taken.as_ptr().addr()).unwrap_or(0)
+}
+
+fn cpu_nanos() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// For how long this thread has waited for a core, if the kernel counts that.
+fn queued() -> Option<Duration> {
+    let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
+/// Of this thread.
+fn nice() -> i32 {
+    getpriority_process(None).unwrap_or(0)
 }
 
 /// Returns whether the node still runs.
 fn step(engine: &mut Option<Engine>, until: Moment) -> bool {
     engine.take_if(|engine| !engine.step(until));
     engine.is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::{Config, Store};
+
+    #[test]
+    fn a_thread_that_has_driven_gives_the_node_back_before_it_sleeps() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = Store::join(Config::new([silent.local_addr().unwrap()])).unwrap();
+        let (mut pipeline, lent_until) = (store.pipeline(|| ()), &store.helm().lent_until);
+        let call = || _ = store.get_many(["key"], STANDBY).wait();
+        let pause = || store.pipeline(|| ()).pause(STANDBY);
+        for sleep in [&call as &(dyn Fn() + Sync), &pause] {
+            pipeline.drive(Duration::ZERO);
+            // So the node can neither answer nor take the engine back by itself.
+            let _engine = store.helm().engine.lock();
+            lent_until.store(Moment::NEVER.0, Relaxed);
+            thread::scope(|scope| _ = scope.spawn(sleep));
+            assert_ne!(lent_until.load(Relaxed), 0);
+            sleep();
+            assert_eq!(lent_until.load(Relaxed), 0);
+        }
+    }
 }

@@ -39,8 +39,8 @@ fn was_woken(mut poll: mio::Poll) -> bool {
 fn call(shared: &Arc<Shared>, mailbox: &Arc<Mailbox>, token: u64) -> loom::thread::JoinHandle<()> {
     let (shared, mailbox) = (shared.clone(), mailbox.clone());
     let (began, deadline) = (Moment(0), Moment::NEVER.into());
-    let request = Request { job: Job::Count, began, deadline, token, mailbox };
-    spawn(move || shared.submit(Parcel { others: [request].into(), ..Parcel::default() }))
+    let request = Request { job: Job::Count, began, deadline, token };
+    spawn(move || shared.submit(Parcel { others: [request].into(), ..Parcel::default() }, &mailbox))
 }
 
 /// Two callers submit while the engine takes what has come and goes to sleep.
@@ -48,12 +48,12 @@ fn assert_woken_if_left(sleep: Sleep, enough: usize) {
     model_with_queue(move || {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
-        let mut taken = Parcel::default();
+        let mut taken = Vec::new();
         shared.take(&mut taken);
         let sleeps = shared.queue.doze(sleep);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
-        let mut left = Parcel::default();
+        let mut left = Vec::new();
         shared.take(&mut left);
         assert_eq!(taken.len() + left.len(), 2);
         // A request that was taken before its caller had counted it can wake the engine too.
@@ -75,7 +75,7 @@ fn requests_that_have_all_been_taken_keep_nobody_awake() {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         callers.into_iter().for_each(|caller| caller.join().unwrap());
-        shared.take(&mut Parcel::default());
+        shared.take(&mut Vec::new());
         assert!(shared.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
     });
 }
@@ -90,12 +90,17 @@ fn a_request_that_meets_the_engines_end_is_either_taken_or_refused() {
     model_with_queue(|| {
         let ((shared, _poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
-        let (mut taken, mut refused) = (Parcel::default(), Vec::new());
+        let (mut taken, mut refused) = (Vec::new(), Vec::new());
         shared.close(&mut taken);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
         refused.extend(mailbox.take());
-        let mut tokens = Vec::from_iter(taken.others.iter().map(|request| request.token));
+        let mut tokens = Vec::from_iter(
+            taken
+                .into_iter()
+                .filter_map(|it| it.thing.requests)
+                .map(|(parcel, _)| parcel.others[0].token),
+        );
         tokens.extend(refused.iter().map(|(token, _)| token));
         tokens.sort_unstable();
         assert_eq!(tokens, [0, 1]);

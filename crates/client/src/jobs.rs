@@ -1,9 +1,9 @@
 //! Jobs between a caller's hand-off and its result. Each gets a result, whatever the node does.
 
+mod callers;
 mod drafts;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -12,9 +12,12 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
 use hotshard_node::{Deadline, Done, Job, Lookups, Ticket};
-use slab::Slab;
+use hotshard_wire::prefetch::{prefetch_each, prefetch_span, prefetch_whole};
+use hotshard_wire::ring::Ring;
+use smallvec::SmallVec;
 
-use crate::mailbox::Mailbox;
+use self::callers::{CallerId, Callers};
+use crate::mailbox::Envelope;
 use crate::metrics::Latencies;
 use crate::queue::Parcel;
 
@@ -24,6 +27,10 @@ const MOST_RUNNING: usize = 64 << 20;
 const MOST_HELD: usize = 1 << 30;
 /// The time that a write must have left after its wait for a turn.
 const LEFT: Duration = Duration::from_millis(800);
+/// So many requests of a parcel are loaded ahead.
+const FORESEEN: usize = 64;
+/// A batch is loaded this many jobs before it starts. The processor would drop most of one burst for all.
+const BATCHES_AHEAD: usize = 8;
 
 /// A job on its way to the engine.
 pub(crate) struct Request<J = Job> {
@@ -31,13 +38,14 @@ pub(crate) struct Request<J = Job> {
     pub began: Moment,
     pub deadline: Deadline,
     pub token: u64,
-    pub mailbox: Arc<Mailbox>,
 }
 
-impl<J> Request<J> {
-    /// Ends a request that the node never saw.
-    pub fn end(self, result: impl FnOnce(J) -> Done) {
-        self.mailbox.deliver([(self.token, result(self.job))]);
+impl Request {
+    #[inline]
+    fn prefetch_batch(&self) {
+        if let Job::Lookups(lookups) = &self.job {
+            lookups.prefetch_head();
+        }
     }
 }
 
@@ -54,10 +62,6 @@ impl WriteRequest {
     fn held_until(&self) -> Moment {
         self.deadline.at.before(LEFT)
     }
-
-    pub fn refuse(self, error: Error) {
-        self.end(|_| Done::Write(Err(error)));
-    }
 }
 
 /// The result of a job that never ran.
@@ -69,7 +73,7 @@ pub(crate) fn refuse(job: Job, write_error: Error) -> Done {
 }
 
 /// Enough of a job to fail it after the node has taken it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
     Lookups,
     Write,
@@ -82,7 +86,7 @@ impl Kind {
         match job {
             Job::Lookups(_) => Self::Lookups,
             Job::Write { .. } | Job::BulkWrite { .. } => Self::Write,
-            Job::Scan { .. } => Self::Scan,
+            Job::Scan { .. } | Job::ScanKeys { .. } => Self::Scan,
             Job::Count => Self::Count,
         }
     }
@@ -98,45 +102,92 @@ impl Kind {
     }
 }
 
-pub(crate) struct Running {
+struct Running {
     kind: Kind,
-    large_bytes: usize,
+    large_bytes: u32,
     began: Moment,
-    deadline: Deadline,
+    deadline: Moment,
     draft_due: Moment,
     token: u64,
-    mailbox: Arc<Mailbox>,
+    caller: CallerId,
 }
 
-impl Running {
-    fn end_at_deadline(self) {
-        thread::sleep(self.deadline.at - Moment(boot_nanos()));
-        self.mailbox.deliver([(self.token, self.kind.failure(Error::Unknown))]);
+/// Requests in the lists in which they came.
+struct Lists<R>(VecDeque<(CallerId, smallvec::IntoIter<[R; 1]>)>);
+
+impl<R> Default for Lists<R> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<R> Lists<R> {
+    fn add(&mut self, caller: CallerId, list: SmallVec<[R; 1]>) {
+        if !list.is_empty() {
+            prefetch_span(list.as_ptr().cast(), list.len().min(FORESEEN) * size_of::<R>());
+            self.0.push_back((caller, list.into_iter()));
+        }
+    }
+
+    fn first(&self) -> impl Iterator<Item = &R> {
+        self.0.iter().flat_map(|(_, list)| list.as_slice()).take(4 * FORESEEN)
+    }
+
+    #[inline]
+    fn pop(&mut self) -> Option<(CallerId, R)> {
+        loop {
+            let (caller, list) = self.0.front_mut()?;
+            match list.next() {
+                Some(request) => return Some((*caller, request)),
+                None => self.0.pop_front(),
+            };
+        }
     }
 }
 
 /// The engine's jobs.
 #[derive(Default)]
 pub(crate) struct Jobs {
-    /// Taken from the callers and not yet given to the node.
-    pub arrived: Parcel,
-    /// Large writes that wait for their turn, each with the end of its wait.
-    held: VecDeque<(WriteRequest, Moment)>,
+    /// Taken from the callers. The same turn sorts them into `writes` and `others`, and empties those.
+    pub arrived: Vec<Envelope>,
+    writes: Lists<WriteRequest>,
+    others: Lists<Request>,
+    /// Large writes that wait for their turn.
+    held: VecDeque<(CallerId, WriteRequest)>,
     held_bytes: usize,
     /// None of those waits ends before this.
     held_until: Moment,
-    running: Slab<Running>,
+    running: Ring<Running>,
     running_bytes: usize,
-    finished: Vec<(Running, Done)>,
+    finished: Vec<(Ticket, Done)>,
+    callers: Callers,
     /// No batch needs a draft before this.
     drafts_due: Moment,
 }
 
 impl Jobs {
+    /// Sorts what has arrived. Other cores wrote all of it, so this also starts to load it.
+    fn unpack(&mut self) {
+        let requests = self.arrived.iter().filter_map(|envelope| envelope.thing.requests.as_ref());
+        requests.for_each(|(_, mailbox)| prefetch_whole(&**mailbox));
+        for envelope in self.arrived.drain(..) {
+            let (caller, Parcel { writes, others }) = self.callers.open(envelope);
+            self.writes.add(caller, writes);
+            self.others.add(caller, others);
+        }
+        prefetch_each(self.writes.first().map(|write| [write.job.as_bytes().as_ptr()]));
+        self.others.first().take(BATCHES_AHEAD).for_each(Request::prefetch_batch);
+    }
+
     /// Gives the next job that is no write its ticket.
+    #[inline]
     pub fn start_next(&mut self) -> Option<(Ticket, Job, Deadline)> {
-        let request = self.arrived.others.pop_front()?;
-        Some(self.start(Kind::of(&request.job), 0, request))
+        if !self.arrived.is_empty() {
+            self.unpack();
+        }
+        self.others.first().nth(BATCHES_AHEAD).into_iter().for_each(Request::prefetch_batch);
+        let (caller, request) = self.others.pop()?;
+        Some(self.start(Kind::of(&request.job), 0, caller, request))
     }
 
     /// Gives the next write that may start its ticket. `is_prompt` says that the node starts writes soon.
@@ -147,9 +198,13 @@ impl Jobs {
         now: Moment,
         is_prompt: bool,
     ) -> Option<(Ticket, PackedWrite, Deadline)> {
+        if !self.arrived.is_empty() {
+            self.unpack();
+        }
         let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
-        let request = self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
-        Some(self.start(Kind::Write, request.large_bytes(), request))
+        let (caller, request) =
+            self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
+        Some(self.start(Kind::Write, request.large_bytes(), caller, request))
     }
 
     #[inline]
@@ -157,111 +212,119 @@ impl Jobs {
         &mut self,
         kind: Kind,
         large_bytes: usize,
-        request: Request<J>,
+        caller: CallerId,
+        Request { job, began, deadline, token }: Request<J>,
     ) -> (Ticket, J, Deadline) {
-        let Request { job, began, deadline, token, mailbox } = request;
-        let draft_due = self.plan_draft(kind, began, deadline.at);
-        let running = Running { kind, large_bytes, began, deadline, draft_due, token, mailbox };
-        (self.adopt(running), job, deadline)
+        self.running_bytes += large_bytes;
+        let (large_bytes, draft_due) =
+            (large_bytes as u32, self.plan_draft(kind, began, deadline.at));
+        let running =
+            Running { kind, large_bytes, began, deadline: deadline.at, draft_due, token, caller };
+        (Ticket(self.running.add(running)), job, deadline)
     }
 
     /// Also refuses the writes that have waited in vain.
     #[inline]
-    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<WriteRequest> {
+    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<(CallerId, WriteRequest)> {
         if now >= self.held_until {
-            let (late, held) = self.held.drain(..).partition(|(_, until)| *until <= now);
-            self.held = held;
-            self.held_until =
-                self.held.iter().map(|(_, until)| *until).min().unwrap_or(Moment::NEVER);
-            for (request, _) in late {
-                self.held_bytes -= request.large_bytes();
-                request.refuse(Error::TryAgain);
-            }
+            self.refuse_held(now, Error::TryAgain);
         }
-        let (request, _) = self.held.pop_front_if(|_| has_room)?;
+        let (caller, request) = self.held.pop_front_if(|_| has_room)?;
         self.held_bytes -= request.large_bytes();
-        Some(request)
+        Some((caller, request))
+    }
+
+    #[cold]
+    fn refuse_held(&mut self, now: Moment, error: Error) {
+        let (late, held) = self.held.drain(..).partition(|(_, it)| it.held_until() <= now);
+        self.held = held;
+        self.held_until =
+            self.held.iter().map(|(_, it)| it.held_until()).min().unwrap_or(Moment::NEVER);
+        for (caller, request) in late {
+            self.held_bytes -= request.large_bytes();
+            self.callers.end(caller, request.token, Done::Write(Err(error)));
+        }
     }
 
     #[inline]
-    fn next_arrived(&mut self, has_room: bool) -> Option<WriteRequest> {
+    fn next_arrived(&mut self, has_room: bool) -> Option<(CallerId, WriteRequest)> {
         loop {
-            let request = self.arrived.writes.pop_front()?;
+            let (caller, request) = self.writes.pop()?;
             let bytes = if has_room { 0 } else { request.large_bytes() };
             if bytes == 0 {
-                return Some(request);
+                return Some((caller, request));
             }
             if self.held_bytes >= MOST_HELD {
-                request.refuse(Error::TryAgain);
+                self.callers.end(caller, request.token, Done::Write(Err(Error::TryAgain)));
                 continue;
             }
-            let until = request.held_until();
-            (self.held_bytes, self.held_until) =
-                (self.held_bytes + bytes, self.held_until.min(until));
-            self.held.push_back((request, until));
+            self.held_bytes += bytes;
+            self.held_until = self.held_until.min(request.held_until());
+            self.held.push_back((caller, request));
         }
     }
 
-    fn adopt(&mut self, running: Running) -> Ticket {
-        self.running_bytes += running.large_bytes;
-        Ticket(self.running.insert(running) as u64)
-    }
-
+    #[inline]
     pub fn finish(&mut self, ticket: Ticket, done: Done) {
-        let running = self.running.remove(ticket.0 as usize);
-        self.running_bytes -= running.large_bytes;
-        self.finished.push((running, done));
+        self.running.prefetch(ticket.0);
+        self.finished.push((ticket, done));
     }
 
     /// Records how long the finished jobs have taken.
     pub fn time_finished(&self, latencies: &Latencies) {
         let Some(now) = self.finished.first().map(|_| Moment(boot_nanos())) else { return };
-        for (job, _) in &self.finished {
-            match job.kind {
-                Kind::Lookups => latencies.lookups.record(now - job.began),
-                Kind::Write => latencies.writes.record(now - job.began),
-                Kind::Scan | Kind::Count => {}
-            }
+        for (kind, histogram) in
+            [(Kind::Lookups, &latencies.lookups), (Kind::Write, &latencies.writes)]
+        {
+            let jobs = self.finished.iter().filter_map(|(ticket, _)| self.running.get(ticket.0));
+            histogram.record_all(jobs.filter(|job| job.kind == kind).map(|job| now - job.began));
         }
     }
 
-    /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.
+    /// Delivers the finished jobs.
     pub fn hand_back(&mut self) {
-        assert!(self.deliver_all(), "a caller's `wake` panicked");
+        self.sort_finished();
+        assert!(self.callers.deliver(), "a caller's `wake` panicked");
     }
 
-    /// Returns whether every `wake` returned.
-    fn deliver_all(&mut self) -> bool {
-        // A thread that waits for several calls in turn would otherwise be woken for each.
-        let mut asleep = smallvec::SmallVec::<[_; 16]>::new();
-        self.finished.sort_unstable_by_key(|(job, _)| Arc::as_ptr(&job.mailbox));
-        while let Some((last, _)) = self.finished.last() {
-            let mailbox = last.mailbox.clone();
-            let others = |(job, _): &(Running, Done)| !Arc::ptr_eq(&job.mailbox, &mailbox);
-            let first = self.finished.partition_point(others);
-            if mailbox.leave(self.finished.drain(first..).map(|(job, done)| (job.token, done))) {
-                asleep.push(mailbox);
-            }
+    fn sort_finished(&mut self) {
+        for (ticket, done) in self.finished.drain(..) {
+            let Some(job) = self.running.remove(ticket.0) else { continue };
+            self.running_bytes -= job.large_bytes as usize;
+            self.callers.end(job.caller, job.token, done);
         }
-        asleep.iter().filter(|mailbox| !mailbox.wake()).count() == 0
     }
 
     /// Ends every job, because the node is gone. A write that the node had may still be logged, so
     /// it ends only at its deadline.
     pub fn abandon(&mut self) {
-        self.held.drain(..).for_each(|(request, _)| request.refuse(Error::Unknown));
-        self.arrived.refuse(Error::Unknown);
-        let mut writes = Vec::new();
-        for job in self.running.drain() {
+        self.sort_finished();
+        self.refuse_held(Moment::NEVER, Error::Unknown);
+        self.unpack();
+        let Self { mut writes, mut others, running, mut callers, .. } = std::mem::take(self);
+        while let Some((caller, request)) = writes.pop() {
+            callers.end(caller, request.token, Done::Write(Err(Error::Unknown)));
+        }
+        while let Some((caller, request)) = others.pop() {
+            callers.end(caller, request.token, refuse(request.job, Error::Unknown));
+        }
+        let mut in_doubt = Vec::new();
+        for (_, job) in running.iter() {
             match job.kind {
-                Kind::Write => writes.push(job),
-                kind => self.finished.push((job, kind.failure(Error::Unknown))),
+                Kind::Write => in_doubt.push((job.deadline, job.caller, job.token)),
+                kind => callers.end(job.caller, job.token, kind.failure(Error::Unknown)),
             }
         }
-        self.deliver_all();
-        if !writes.is_empty() {
-            writes.sort_unstable_by_key(|job| job.deadline.at);
-            thread::spawn(|| writes.into_iter().for_each(Running::end_at_deadline));
+        callers.deliver();
+        if !in_doubt.is_empty() {
+            in_doubt.sort_unstable_by_key(|(deadline, ..)| *deadline);
+            thread::spawn(move || {
+                for (deadline, caller, token) in in_doubt {
+                    thread::sleep(deadline - Moment(boot_nanos()));
+                    callers.end(caller, token, Done::Write(Err(Error::Unknown)));
+                    callers.deliver();
+                }
+            });
         }
     }
 }
@@ -269,10 +332,12 @@ impl Jobs {
 #[cfg(test)]
 mod tests {
     use std::iter;
+    use std::sync::Arc;
 
     use hotshard_format::write::{Condition, Expiry, Outcome, Write};
 
     use super::*;
+    use crate::mailbox::Mailbox;
 
     #[test]
     fn large_writes_take_turns_and_hold_up_nothing_else() {
@@ -281,31 +346,36 @@ mod tests {
             let (value, condition, expiry) = (vec![0; bytes], Condition::Always, Expiry::Never);
             let write = Write::Put { value, condition, expiry, return_old: false };
             let job = PackedWrite::new(&[], &write, Duration::ZERO).unwrap();
-            Request {
-                job,
-                began: start,
-                deadline: (start + within).into(),
-                token: 0,
-                mailbox: mailbox.clone(),
-            }
+            Request { job, began: start, deadline: (start + within).into(), token: 0 }
         };
         let started = |jobs: &mut Jobs, now| {
-            iter::from_fn(|| jobs.start_write(now, true))
-                .map(|(ticket, ..)| ticket)
-                .collect::<Vec<_>>()
+            jobs.hand_back();
+            let tickets =
+                Vec::from_iter(iter::from_fn(|| jobs.start_write(now, true)).map(|it| it.0));
+            jobs.hand_back();
+            tickets
+        };
+        let parcel = |writes: Vec<_>| {
+            Parcel { writes: writes.into(), ..Parcel::default() }.sealed(mailbox.clone())
         };
         let [short, medium, long] = [200, 500, 1000].map(|it| LEFT + Duration::from_millis(it));
-        jobs.arrived.writes.extend((0..70).map(|_| put(1 << 20, long)));
+        jobs.arrived.push(parcel((0..70).map(|_| put(1 << 20, long)).collect()));
         let first = started(&mut jobs, start);
         assert_eq!(first.len(), 64);
         jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
         assert_eq!(started(&mut jobs, start).len(), 1);
 
-        jobs.arrived.writes.extend([put(LARGE - 8, long), put(LARGE, medium), put(LARGE, short)]);
+        jobs.arrived.push(parcel(vec![
+            put(LARGE - 8, long),
+            put(LARGE, medium),
+            put(LARGE, short),
+        ]));
         assert_eq!(started(&mut jobs, start).len(), 1);
         jobs.finish(first[1], Done::Write(Ok(Outcome::default())));
+        jobs.hand_back();
         assert!(jobs.start_write(start, false).is_none());
         assert_eq!(started(&mut jobs, start).len(), 1);
+        assert_eq!(mailbox.take().count(), 2);
 
         for (millis, refused) in [(199, 0), (200, 1), (499, 0), (500, 1), (999, 0), (1000, 4)] {
             assert_eq!(started(&mut jobs, start + Duration::from_millis(millis)), []);

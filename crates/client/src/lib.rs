@@ -26,8 +26,10 @@
 mod alarm;
 mod config;
 mod engine;
+mod flights;
 mod flow;
 mod give_up;
+mod habits;
 mod hashes;
 mod helm;
 #[cfg(all(test, feature = "loom"))]
@@ -45,6 +47,7 @@ mod resolver;
 mod shared;
 mod store;
 mod sync;
+mod wakes;
 
 pub use config::{Config, JoinError};
 pub use flow::Flow;
@@ -59,6 +62,8 @@ pub use hotshard_format::write::{
 pub use hotshard_format::write::{IdDigest, Outline};
 pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
+#[doc(hidden)]
+pub use hotshard_link::{Spin, clock::boot_nanos};
 pub use hotshard_map::{BadRack, Counters, Rack};
 pub use hotshard_metrics::Endpoint;
 pub use hotshard_node::{

@@ -130,10 +130,12 @@ impl Links {
         for _ in 0..self.ready.len() {
             let key = self.ready.pop_front().expect("it was counted");
             self.serve_one(key, node);
+            self.show_life(node);
         }
         // After the streams, since a datagram that overtakes a frame there is dropped.
         if self.has_datagrams {
             self.read_datagrams(node);
+            self.show_life(node);
         }
 
         // A failed accept raises no new event, so each sweep tries again.
@@ -145,6 +147,10 @@ impl Links {
         }
         self.dial_resolved();
         self.ended.drain(..).for_each(|id| node.closed(id, clock::now()));
+    }
+
+    pub fn show_life(&mut self, node: &mut Node) {
+        node.show_life(Moment(clock::boot_nanos()), |link, frames| self.send(link, frames));
     }
 
     fn list(&mut self, key: usize) {

@@ -13,7 +13,9 @@ use hotshard_node::Done;
 
 use crate::alarm::Alarm;
 use crate::give_up::GiveUp;
+use crate::helm::let_go;
 use crate::mailbox::Mailbox;
+use crate::wakes::Behind;
 
 /// A request that is on its way. Call [`wait`](Self::wait), or `.await` it on any runtime.
 ///
@@ -26,7 +28,7 @@ pub(crate) type Convert<T> = fn(Done) -> Result<T, Error>;
 
 enum State<T> {
     Ready(Option<Result<T, Error>>),
-    Sent { mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: GiveUp, alarm: Option<Arc<Alarm>> },
+    Sent { mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: GiveUp, alarm: Option<Alarm> },
 }
 
 impl<T> Pending<T> {
@@ -41,8 +43,11 @@ impl<T> Pending<T> {
     /// Blocks this thread until the request ends.
     #[inline]
     pub fn wait(mut self) -> Result<T, Error> {
-        if let State::Sent { mailbox, give_up, .. } = &mut self.0 {
-            let waker = Waker::from(Arc::new(Unpark(thread::current())));
+        if let State::Sent { mailbox, give_up, .. } = &mut self.0
+            && !mailbox.is_filled()
+        {
+            let_go();
+            let waker = unparker();
             while let Some(left) = arm(mailbox, give_up, &waker) {
                 thread::park_timeout(left);
             }
@@ -56,7 +61,15 @@ impl<T> Pending<T> {
             State::Ready(result) => result.expect("the result was taken by polling"),
             State::Sent { mailbox, convert, mut give_up, .. } => {
                 mailbox.drafts.take().for_each(|(_, draft)| give_up.keep(draft));
-                convert(give_up.end_with(mailbox.take().next().map(|(_, done)| done)))
+                convert(
+                    give_up.end_with(
+                        mailbox
+                            .take_deliveries()
+                            .next()
+                            .and_then(|mut it| it.pop())
+                            .map(|(_, done)| done),
+                    ),
+                )
             }
         }
     }
@@ -66,6 +79,16 @@ impl<T> Pending<T> {
 fn arm(mailbox: &Mailbox, give_up: &mut GiveUp, waker: &Waker) -> Option<Duration> {
     let now = mailbox.arm(waker).then(|| Moment(boot_nanos()))?;
     (!give_up.is_due(now)).then(|| give_up.at - now)
+}
+
+/// Wakes this thread.
+pub(crate) fn unparker() -> Waker {
+    fn new() -> Waker {
+        Arc::new(Unpark(thread::current())).into()
+    }
+    thread_local!(static OWN: Waker = new());
+    // A thread that is ending has none.
+    OWN.try_with(Waker::clone).unwrap_or_else(|_| new())
 }
 
 struct Unpark(Thread);
@@ -80,13 +103,15 @@ impl<T: Unpin> Future for Pending<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        if let State::Sent { mailbox, give_up, alarm, .. } = &mut self.0
-            && arm(mailbox, give_up, context.waker()).is_some()
-        {
-            if alarm.as_ref().is_none_or(|alarm| alarm.at != give_up.at) {
-                *alarm = Some(Alarm::set(give_up.at, mailbox, Weak::new()));
+        if let State::Sent { mailbox, give_up, alarm, .. } = &mut self.0 {
+            mailbox.give_to_task();
+            if !mailbox.is_filled() && arm(mailbox, give_up, context.waker()).is_some() {
+                if alarm.as_ref().is_none_or(|alarm| alarm.at != give_up.at) {
+                    *alarm = Some(Alarm::set(give_up.at, mailbox, Weak::new()));
+                }
+                return Poll::Pending;
             }
-            return Poll::Pending;
+            mailbox.behind.get().into_iter().for_each(Behind::wake);
         }
         Poll::Ready(self.end())
     }

@@ -9,6 +9,8 @@ use std::marker::PhantomData;
 use std::ptr;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
+use hotshard_wire::prefetch::prefetch_whole;
+
 use crate::sync::AtomicPtr;
 
 /// Things are added one at a time and taken all at once. An empty pile can be *armed*, which the next
@@ -20,9 +22,20 @@ pub(crate) struct Pile<T> {
     owns: PhantomData<std::sync::Mutex<T>>,
 }
 
-struct Layer<T> {
-    thing: T,
+/// A thing in the box in which it lies on a pile. The box can go on to another pile.
+pub(crate) struct Layer<T> {
+    pub thing: T,
     below: *mut Layer<T>,
+}
+
+// SAFETY: `below` is followed only while a pile owns the layer.
+unsafe impl<T: Send> Send for Layer<T> {}
+
+impl<T> Layer<T> {
+    #[inline]
+    pub fn new(thing: T) -> Box<Self> {
+        Box::new(Self { thing, below: ptr::null_mut() })
+    }
 }
 
 /// No layer has this address, since it is not aligned.
@@ -43,7 +56,11 @@ impl<T> Default for Pile<T> {
 impl<T> Pile<T> {
     /// Returns whether the pile was armed, which it then no longer is.
     pub fn add(&self, thing: T) -> bool {
-        let layer = Box::into_raw(Box::new(Layer { thing, below: ptr::null_mut() }));
+        self.add_layer(Layer::new(thing))
+    }
+
+    pub fn add_layer(&self, layer: Box<Layer<T>>) -> bool {
+        let layer = Box::into_raw(layer);
         let covered = self.top.fetch_update(AcqRel, Acquire, |top| {
             // SAFETY: no other thread can reach the layer until the exchange succeeds. `top` is only
             // stored, so it does no harm if that was taken, and its address used again.
@@ -59,15 +76,22 @@ impl<T> Pile<T> {
     }
 
     /// Takes all that it has, oldest first. An empty pile stays armed if it was.
+    #[inline]
     pub fn take(&self) -> impl Iterator<Item = T> + use<T> {
+        self.take_layers().map(|layer| layer.thing)
+    }
+
+    #[inline]
+    pub fn take_layers(&self) -> impl Iterator<Item = Box<Layer<T>>> + use<T> {
         let empty = |top| is_layer(top).then(ptr::null_mut);
         let mut top = self.top.fetch_update(AcqRel, Acquire, empty).unwrap_or(ptr::null_mut());
-        let mut things = smallvec::SmallVec::<[T; 2]>::new();
+        let mut things = smallvec::SmallVec::<[_; 2]>::new();
         while is_layer(top) {
             // SAFETY: each layer came from `Box::into_raw`, and the exchange made them all this thread's.
             let layer = unsafe { Box::from_raw(top) };
+            prefetch_whole(&*layer);
             top = layer.below;
-            things.push(layer.thing);
+            things.push(layer);
         }
         things.into_iter().rev()
     }

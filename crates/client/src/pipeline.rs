@@ -2,20 +2,31 @@
 
 use std::sync::Arc;
 use std::task::{Wake, Waker};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::{LEAST_WRITE_TIME, Moment};
-use hotshard_format::write::Error;
+use hotshard_format::write::{Error, Write};
 use hotshard_link::clock;
 use hotshard_node::Deadline;
 use hotshard_node::{Done, Job};
+use hotshard_wire::prefetch::claim;
+use smallvec::SmallVec;
 
 use crate::alarm::Alarm;
-use crate::give_up::{Flights, GiveUp};
+use crate::flights::Flights;
+use crate::give_up::GiveUp;
+use crate::habits::Habits;
+use crate::helm::{STANDBY, let_go};
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
+use crate::pending::unparker;
 use crate::queue::Parcel;
 use crate::{Flow, Store};
+
+/// About as long as two writes.
+const CLAIMED: usize = 1024;
 
 /// Lets one thread keep many requests in flight, with one hand-off to the node for each
 /// [`flush`](Self::flush). Requests run in no particular order, even on one key.
@@ -24,23 +35,19 @@ use crate::{Flow, Store};
 /// writes yield to live requests.
 ///
 /// ```no_run
-/// # use std::{thread, time::Duration};
+/// # use std::time::Duration;
 /// # use hotshard_client::{Job, Store, Write};
 /// # fn example(store: &Store) {
-/// let this_thread = thread::current();
-/// let mut pipeline = store.pipeline(move || this_thread.unpark());
+/// let mut pipeline = store.pipeline(|| ());
 /// for token in 0..1000 {
 ///     let key = format!("views:{token}").into_bytes();
 ///     let job = Job::Write { key, write: Write::Increment(1) };
 ///     pipeline.submit(token, job, Duration::from_secs(1));
 /// }
-/// pipeline.flush();
 ///
 /// let mut results = Vec::new();
 /// while results.len() < 1000 {
-///     if pipeline.arm() {
-///         thread::park();
-///     }
+///     pipeline.wait(Duration::MAX);
 ///     pipeline.drain(&mut results);
 /// }
 /// # }
@@ -50,14 +57,54 @@ pub struct Pipeline {
     mailbox: Arc<Mailbox>,
     waker: Waker,
     unsent: Parcel,
+    /// How many writes and other jobs the last flush had.
+    usual: (usize, usize),
     flights: Flights,
     /// [`arm`](Self::arm) has returned true, and no result has been drained since.
     is_armed: bool,
-    alarm: Option<Arc<Alarm>>,
+    alarm: Option<Alarm>,
     /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
+    habits: Habits,
     flow: Option<Flow>,
+}
+
+/// When a job was submitted, and how long it has.
+#[derive(Clone, Copy)]
+struct Term {
+    now: Moment,
+    within: Duration,
+    /// See [`Deadline::in_doubt`].
+    in_doubt: Duration,
+    /// A write with too little time is refused, and not given more.
+    is_firm: bool,
+}
+
+impl Term {
+    #[inline]
+    fn within(within: Duration) -> Self {
+        let now = Moment(clock::boot_nanos());
+        Self { now, within, in_doubt: crate::REQUEST_LIMIT, is_firm: false }
+    }
+
+    #[inline]
+    fn until(deadline: Instant, in_doubt: Instant) -> Self {
+        // In this order, time that passes between the two readings only shortens the job's life.
+        let now = Moment(clock::boot_nanos());
+        let within = deadline.saturating_duration_since(Instant::now());
+        let in_doubt = within + in_doubt.saturating_duration_since(deadline);
+        Self { now, within, in_doubt, is_firm: true }
+    }
+}
+
+/// Adds a request to a list, which is made with room for about its usual length.
+#[inline]
+fn push<T>(list: &mut SmallVec<[T; 1]>, usual: usize, request: T) {
+    if list.is_empty() {
+        list.reserve_exact((usual + usual / 2).next_power_of_two());
+    }
+    list.push(request);
 }
 
 struct Callback<F>(F);
@@ -76,11 +123,13 @@ impl Pipeline {
             mailbox: Arc::default(),
             waker,
             unsent: Parcel::default(),
+            usual: (0, 0),
             flights: Flights::default(),
             is_armed: false,
             alarm: None,
             answered: Vec::new(),
             drove: false,
+            habits: Habits::default(),
             flow: Some(Flow::default()),
         }
     }
@@ -99,10 +148,15 @@ impl Pipeline {
     /// in its time or never, but if its steward has not answered by then, it waits for up to the limit
     /// to learn which.
     #[inline]
-    pub fn submit(&mut self, token: u64, mut job: Job, within: Duration) {
-        let now = Moment(clock::boot_nanos());
-        self.begin(&mut job, now);
-        self.queue(token, job, now, (within, crate::REQUEST_LIMIT));
+    pub fn submit(&mut self, token: u64, job: Job, within: Duration) {
+        self.queue(token, job, Term::within(within));
+    }
+
+    /// As [`submit`](Self::submit) with a [`Job::Write`], but it only borrows the key and the write, so their
+    /// memory can be used again at once.
+    #[inline]
+    pub fn write(&mut self, token: u64, key: &[u8], write: &Write, within: Duration) {
+        self.queue_write(token, (key, write), None, Term::within(within));
     }
 
     /// As [`submit`](Self::submit), but nothing moves `deadline`, not even a pause of this thread. A
@@ -117,58 +171,56 @@ impl Pipeline {
     /// waits until `in_doubt` to learn what became of it.
     #[doc(hidden)]
     #[inline]
-    pub fn submit_until(&mut self, token: u64, mut job: Job, deadline: Instant, in_doubt: Instant) {
-        // In this order, time that passes between the two readings only shortens the job's life.
-        let now = Moment(clock::boot_nanos());
-        let within = deadline.saturating_duration_since(Instant::now());
-        self.begin(&mut job, now);
-        if job.is_write() && within < LEAST_WRITE_TIME {
-            return self.answered.push((token, Done::Write(Err(Error::TryAgain))));
+    pub fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
+        self.queue(token, job, Term::until(deadline, in_doubt));
+    }
+
+    #[inline]
+    fn queue(&mut self, token: u64, mut job: Job, term: Term) {
+        match &mut job {
+            Job::Write { key, write } => return self.queue_write(token, (key, write), None, term),
+            Job::BulkWrite { key, write, patience } => {
+                return self.queue_write(token, (key, write), Some(*patience), term);
+            }
+            Job::Lookups(lookups) => {
+                self.flow.iter_mut().for_each(|flow| flow.look_up(lookups.len()));
+                if self.store.shared().prepare(lookups, term.now) {
+                    return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
+                }
+            }
+            Job::Scan { .. } | Job::ScanKeys { .. } | Job::Count => {}
         }
-        self.queue(
-            token,
-            job,
-            now,
-            (within, within + in_doubt.saturating_duration_since(deadline)),
+        let deadline = (term.now + term.within.min(crate::REQUEST_LIMIT)).into();
+        push(
+            &mut self.unsent.others,
+            self.usual.1,
+            Request { job, began: term.now, deadline, token },
         );
     }
 
-    #[inline]
-    fn begin(&mut self, job: &mut Job, now: Moment) {
-        let Some(flow) = &mut self.flow else { return };
-        if let Job::Lookups(lookups) = job {
-            flow.look_up(lookups.len());
-        }
-        let patience = if job.is_write() { flow.begin_write_at(now) } else { Duration::ZERO };
-        if !patience.is_zero() {
-            *job = std::mem::replace(job, Job::Count).yielding(patience);
-        }
-    }
-
-    #[inline]
-    fn queue(
+    /// A write with no `patience` of its own gets what the pipeline's flow says.
+    fn queue_write(
         &mut self,
         token: u64,
-        mut job: Job,
-        now: Moment,
-        (within, in_doubt): (Duration, Duration),
+        (key, write): (&[u8], &Write),
+        patience: Option<Duration>,
+        Term { now, within, in_doubt, is_firm }: Term,
     ) {
-        if let Job::Lookups(lookups) = &mut job
-            && self.store.shared().prepare(lookups, clock::at(now))
-        {
-            return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
-        }
-        let after = |span: Duration, least| now + span.clamp(least, crate::REQUEST_LIMIT);
-        let deadline = if job.is_write() {
-            let [at, in_doubt] = [within, in_doubt].map(|span| after(span, LEAST_WRITE_TIME));
-            Deadline { at, in_doubt }
-        } else {
-            after(within, Duration::ZERO).into()
+        let patience = patience.or(self.flow.as_mut().map(|flow| flow.begin_write_at(now)));
+        let packed = match is_firm && within < LEAST_WRITE_TIME {
+            true => Err(Error::TryAgain),
+            false => PackedWrite::new(key, write, patience.unwrap_or_default()),
         };
-        let request = Request { job, began: now, deadline, token, mailbox: self.mailbox.clone() };
-        if let Err(error) = self.unsent.push(request) {
-            self.answered.push((token, Done::Write(Err(error))));
-        }
+        let job = match packed {
+            Ok(job) => job,
+            Err(error) => return self.answered.push((token, Done::Write(Err(error)))),
+        };
+        // The next write goes there, and the node's core was the last to read it.
+        claim(job.as_bytes().as_ptr_range().end, CLAIMED);
+        let [at, in_doubt] =
+            [within, in_doubt].map(|span| now + span.clamp(LEAST_WRITE_TIME, crate::REQUEST_LIMIT));
+        let request = Request { job, began: now, deadline: Deadline { at, in_doubt }, token };
+        push(&mut self.unsent.writes, self.usual.0, request);
     }
 
     /// Hands the queued jobs to the node. Jobs that are never flushed never run.
@@ -181,7 +233,8 @@ impl Pipeline {
             for Request { deadline, token, .. } in &mut self.unsent.writes {
                 *token = self.flights.begin(*token, GiveUp::of_write(deadline.in_doubt));
             }
-            self.store.shared().submit(self.unsent.take());
+            self.usual = (self.unsent.writes.len(), self.unsent.others.len());
+            self.store.shared().submit(std::mem::take(&mut self.unsent), &self.mailbox);
         }
         if self.is_armed && (has_jobs || !self.answered.is_empty()) {
             self.set_alarm();
@@ -212,6 +265,69 @@ impl Pipeline {
         now.into_iter().for_each(|now| flights.give_up(now, out));
     }
 
+    /// Flushes, and returns once there are results to [`drain`](Self::drain), or after `most`.
+    ///
+    /// Meanwhile this thread does the node's work, whenever that is better than leaving it to the node's own:
+    /// if it is seldom away for over a millisecond, has no lower priority, no other thread does that
+    /// work, and one core is enough for both.
+    pub fn wait(&mut self, most: Duration) {
+        self.pass(most, true);
+    }
+
+    /// As [`wait`](Self::wait), for a loop that works at a steady pace: no result wakes it. It returns before
+    /// `span` has passed only with results that it found by doing the node's work.
+    pub fn pause(&mut self, span: Duration) {
+        self.pass(span, false);
+    }
+
+    fn pass(&mut self, span: Duration, ends_at_result: bool) {
+        if std::mem::take(&mut self.is_armed) {
+            self.mailbox.disarm();
+        }
+        self.alarm = None;
+        self.flush();
+        let began = Moment(clock::boot_nanos());
+        let mut now = began;
+        loop {
+            self.habits.come(now, || self.store.helm().threads());
+            let mut left = span.saturating_sub(now - began).min(crate::REQUEST_LIMIT);
+            if ends_at_result {
+                let due = if self.answered.is_empty() { self.flights.soonest() } else { Some(now) };
+                left = due.map_or(left, |due| left.min(due - now));
+            }
+            self.idle(left, ends_at_result);
+            Self::collect(&mut self.flights, &self.mailbox, &mut self.answered);
+            now = Moment(clock::boot_nanos());
+            self.habits.leave(now);
+            if now - began >= span || (ends_at_result || self.drove) && !self.answered.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Runs the node or sleeps, for at most so long.
+    fn idle(&mut self, most: Duration, ends_at_result: bool) {
+        let (helm, shared) = (self.store.helm(), self.store.shared());
+        if self.habits.may_drive && helm.is_free() && !shared.is_stopped() {
+            self.drove = true;
+            return helm.drive(shared, &self.mailbox, most, most.min(STANDBY));
+        }
+        self.stop_driving();
+        if !ends_at_result {
+            thread::sleep(most);
+        } else if !most.is_zero() && self.mailbox.arm(&unparker()) {
+            thread::park_timeout(most);
+            self.mailbox.disarm();
+        }
+    }
+
+    fn stop_driving(&mut self) {
+        if std::mem::take(&mut self.drove) {
+            self.store.helm().give_back();
+        }
+        let_go();
+    }
+
     /// Flushes, and does one turn of the node's work on this thread. If there is none it may sleep
     /// for up to `wait`, until there is.
     ///
@@ -225,7 +341,8 @@ impl Pipeline {
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
         let mut left = || self.flights.next_due().map(|due| due - Moment(clock::boot_nanos()));
         let mut most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
-        self.store.drive(if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) });
+        let wait = if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) };
+        self.store.helm().drive(self.store.shared(), &self.mailbox, wait, wait.max(STANDBY));
     }
 
     /// Appends the results that are ready to `out`. It never blocks, and is nearly free if none is.
@@ -244,14 +361,18 @@ impl Pipeline {
     /// Call this before sleeping. It returns false if results wait already. Otherwise the
     /// pipeline's `wake` is called once, when the next one comes.
     pub fn arm(&mut self) -> bool {
-        if std::mem::take(&mut self.drove) {
-            self.store.stop_driving();
-        }
+        self.stop_driving();
         Self::collect(&mut self.flights, &self.mailbox, &mut self.answered);
         self.is_armed = self.answered.is_empty() && self.mailbox.arm(&self.waker);
         if self.is_armed {
             self.set_alarm();
         }
         self.is_armed
+    }
+}
+
+impl Drop for Pipeline {
+    fn drop(&mut self) {
+        self.stop_driving();
     }
 }

@@ -1,54 +1,44 @@
 //! The requests on their way from callers to the engine, and when they are worth waking it for.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_wire::prefetch::claim;
+use hotshard_node::Done;
+use smallvec::SmallVec;
 
 use crate::jobs::{Request, WriteRequest, refuse};
-use crate::pile::Pile;
+use crate::mailbox::{Envelope, Letter, Mailbox};
+use crate::pile::{Layer, Pile};
 use crate::sync::{AtomicU64, AtomicUsize, fence};
 
 /// Past this many requests waiting for the engine, more are refused as retryable.
 const MAX_QUEUED: usize = 1 << 16;
-/// About as long as a write.
-const CLAIMED: usize = 512;
 /// In place of the number of requests that would wake the engine.
 const AWAKE: usize = usize::MAX;
 
-/// Requests that change threads together.
+/// Requests of one caller that change threads together.
 #[derive(Default)]
 pub(crate) struct Parcel {
-    pub writes: VecDeque<WriteRequest>,
-    pub others: VecDeque<Request>,
+    pub writes: SmallVec<[WriteRequest; 1]>,
+    pub others: SmallVec<[Request; 1]>,
 }
 
 impl Parcel {
-    /// Fails if it is a write that is past a limit.
     #[inline]
-    pub fn push(&mut self, request: Request) -> Result<(), Error> {
-        let Some(job) = request.job.packed().transpose()? else {
-            self.others.push_back(request);
-            return Ok(());
-        };
-        // The next write goes there, and the node's core was the last to read it.
-        claim(job.as_bytes().as_ptr_range().end, CLAIMED);
-        let Request { began, deadline, token, mailbox, .. } = request;
-        self.writes.push_back(Request { job, began, deadline, token, mailbox });
-        Ok(())
-    }
-
-    /// Takes the requests, and keeps the room.
-    pub fn take(&mut self) -> Self {
-        Self { writes: self.writes.drain(..).collect(), others: self.others.drain(..).collect() }
+    pub fn sealed(self, mailbox: Arc<Mailbox>) -> Envelope {
+        Layer::new(Letter { requests: Some((self, mailbox)), results: SmallVec::new() })
     }
 
     /// Takes what is beyond `room`.
     pub fn excess(&mut self, room: usize) -> Self {
-        let others = self.others.split_off(room.min(self.others.len()));
-        let writes = self.writes.split_off((room - self.others.len()).min(self.writes.len()));
+        if self.len() <= room {
+            return Self::default();
+        }
+        let others = self.others.drain(room.min(self.others.len())..).collect();
+        let writes =
+            self.writes.drain((room - self.others.len()).min(self.writes.len())..).collect();
         Self { writes, others }
     }
 
@@ -65,15 +55,14 @@ impl Parcel {
         writes.chain(self.others.iter().map(|it| it.deadline.at)).min()
     }
 
-    fn append(&mut self, mut later: Self) {
-        self.writes.append(&mut later.writes);
-        self.others.append(&mut later.others);
-    }
-
     /// Ends all its requests.
-    pub fn refuse(&mut self, write_error: Error) {
-        self.writes.drain(..).for_each(|it| it.refuse(write_error));
-        self.others.drain(..).for_each(|it| it.end(|job| refuse(job, write_error)));
+    pub fn refuse(self, mailbox: &Mailbox, write_error: Error) {
+        if !self.is_empty() {
+            let writes =
+                self.writes.into_iter().map(|it| (it.token, Done::Write(Err(write_error))));
+            let others = self.others.into_iter().map(|it| (it.token, refuse(it.job, write_error)));
+            mailbox.deliver(writes.chain(others));
+        }
     }
 }
 
@@ -88,7 +77,7 @@ pub(crate) struct Sleep {
 /// It is kept off the cache lines that every lookup reads.
 #[repr(align(128))]
 pub(crate) struct Queue {
-    requests: Pile<Parcel>,
+    requests: Pile<Letter>,
     /// Their number, and the latest time at which all of them may be started. Callers add to these
     /// after the pile and the engine clears them before it, so they err only towards waking it.
     count: AtomicUsize,
@@ -114,9 +103,9 @@ impl Queue {
     }
 
     /// Returns whether the caller must wake the engine.
-    pub fn add(&self, requests: Parcel, start_by: Moment) -> bool {
+    pub fn add(&self, requests: Parcel, mailbox: Arc<Mailbox>, start_by: Moment) -> bool {
         let count = requests.len();
-        self.requests.add(requests);
+        self.requests.add_layer(requests.sealed(mailbox));
         self.count.fetch_add(count, SeqCst);
         self.start_by.fetch_min(start_by.0, SeqCst);
         fence(SeqCst);
@@ -129,11 +118,11 @@ impl Queue {
         self.count.load(SeqCst) >= sleep.requests || self.start_by.load(SeqCst) < sleep.until.0
     }
 
-    pub fn take(&self, out: &mut Parcel) {
+    pub fn take(&self, out: &mut Vec<Envelope>) {
         self.wakes_for.swap(AWAKE, SeqCst);
         self.count.swap(0, SeqCst);
         self.start_by.swap(Moment::NEVER.0, SeqCst);
-        self.requests.take().for_each(|requests| out.append(requests));
+        out.extend(self.requests.take_layers());
     }
 
     /// For the engine: asks to be woken, or returns false if there is reason to stay awake.

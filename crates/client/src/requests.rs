@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::Moment;
 use hotshard_link::clock;
+use smallvec::smallvec;
 
 use crate::give_up::{GiveUp, less_hand_back};
 use crate::jobs::Request;
@@ -36,7 +38,7 @@ impl Store {
     /// Looks up one key.
     #[inline]
     pub(crate) fn read_one<T>(&self, key: &[u8], convert: Convert<T>) -> Pending<T> {
-        let (mut lookups, now) = (Lookups::new(), clock::now());
+        let (mut lookups, now) = (Lookups::recycled(), Moment(clock::boot_nanos()));
         if let Err(error) = lookups.push(key) {
             return Pending::ready(Err(error));
         }
@@ -67,7 +69,7 @@ impl Store {
         keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
         within: Duration,
     ) -> Pending<Lookups> {
-        let mut lookups = Lookups::new();
+        let mut lookups = Lookups::recycled();
         match lookups.push_all(keys.into_iter()) {
             Ok(()) => self.look_up(lookups, within),
             Err(error) => Pending::ready(Err(error)),
@@ -77,15 +79,15 @@ impl Store {
     /// [`get_many`](Self::get_many) for a batch that the caller filled, so that its memory can be
     /// used again. Keys that this cluster has answered keep their answers, and all others are tried again.
     pub fn look_up(&self, mut lookups: Lookups, within: Duration) -> Pending<Lookups> {
-        let now = clock::now();
+        let now = Moment(clock::boot_nanos());
         if self.shared().prepare(&mut lookups, now) {
             return Pending::ready(Ok(lookups));
         }
         let within = within.min(REQUEST_LIMIT);
-        let (job, deadline) = (Job::Lookups(lookups), now.moment + less_hand_back(within));
-        let mut give_up = GiveUp::of(&job, now.moment, deadline);
-        give_up.at = now.moment + within;
-        let mailbox = self.send(job, now.moment, deadline);
+        let (job, deadline) = (Job::Lookups(lookups), now + less_hand_back(within));
+        let mut give_up = GiveUp::of(&job, now, deadline);
+        give_up.at = now + within;
+        let mailbox = self.send(job, now, deadline);
         Pending::sent(mailbox, |done| Ok(unwrap_done!(done, Lookups)), give_up)
     }
 
@@ -208,14 +210,14 @@ impl Store {
         steps: impl IntoIterator<Item = Write>,
     ) -> Pending<Vec<Result<Outcome, Error>>> {
         let write = Write::Atomic(steps.into_iter().collect());
-        self.run(Job::Write { key: key.as_ref().to_vec(), write }, |done| {
+        self.run_write(key.as_ref(), &write, |done| {
             Ok(unwrap_done!(done, Write)?.steps().collect())
         })
     }
 
     /// Applies any [`Write`] to a key, at most once.
     pub fn write(&self, key: impl AsRef<[u8]>, write: Write) -> Pending<Outcome> {
-        self.run(Job::Write { key: key.as_ref().to_vec(), write }, |done| unwrap_done!(done, Write))
+        self.run_write(key.as_ref(), &write, |done| unwrap_done!(done, Write))
     }
 
     /// Lists about `count` keys with their values. Start with cursor zero, and go on with each
@@ -235,15 +237,26 @@ impl Store {
         Pending::sent(self.send(job, now, now + REQUEST_LIMIT), convert, give_up)
     }
 
+    fn run_write<T>(&self, key: &[u8], write: &Write, convert: Convert<T>) -> Pending<T> {
+        let began = Moment(clock::boot_nanos());
+        let job = match PackedWrite::new(key, write, Duration::ZERO) {
+            Ok(job) => job,
+            Err(error) => return Pending::ready(Err(error)),
+        };
+        let deadline = began + REQUEST_LIMIT;
+        let writes = smallvec![Request { job, began, deadline: deadline.into(), token: 0 }];
+        let mailbox = self.post(Parcel { writes, ..Parcel::default() });
+        Pending::sent(mailbox, convert, GiveUp::of_write(deadline))
+    }
+
     fn send(&self, job: Job, began: Moment, deadline: Moment) -> Arc<Mailbox> {
-        let mailbox = Arc::<Mailbox>::default();
-        let request =
-            Request { job, began, deadline: deadline.into(), token: 0, mailbox: mailbox.clone() };
-        let mut parcel = Parcel::default();
-        match parcel.push(request) {
-            Ok(()) => self.shared().submit(parcel),
-            Err(error) => _ = mailbox.deliver([(0, Done::Write(Err(error)))]),
-        }
+        let others = smallvec![Request { job, began, deadline: deadline.into(), token: 0 }];
+        self.post(Parcel { others, ..Parcel::default() })
+    }
+
+    fn post(&self, parcel: Parcel) -> Arc<Mailbox> {
+        let mailbox = Arc::default();
+        self.shared().submit(parcel, &mailbox);
         mailbox
     }
 }

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use hotshard_format::time::{Moment, Now};
+use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
-use hotshard_map::Placement;
+use hotshard_map::Map;
 use hotshard_node::{Lookups, Mirror, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
+use crate::mailbox::{Envelope, Mailbox};
 use crate::metrics::Latencies;
 use crate::pile::Pile;
 use crate::queue::{Parcel, Queue};
@@ -21,8 +21,7 @@ use crate::sync::{AtomicBool, fence};
 /// A change of phase is announced without a lock, so a waiter can miss it, and looks again this often.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
-/// The seed of the keys' hash, and each shard's placement.
-type Placements = (u64, Vec<Placement>);
+type MapReader = Box<dyn FnOnce(&Map) + Send>;
 
 pub(crate) struct Shared {
     pub mirror: Arc<Mirror>,
@@ -37,8 +36,8 @@ pub(crate) struct Shared {
     status: ArcSwap<Status>,
     phase_changed: (Mutex<()>, Condvar),
     pub last_dial_error: ArcSwapOption<String>,
-    /// Callers of `Store::placements` that wait.
-    pub placements_for: Pile<Sender<Placements>>,
+    /// Callers of `Store::with_map` that wait.
+    pub map_readers: Pile<MapReader>,
 }
 
 /// What the engine is asked to do besides jobs.
@@ -46,7 +45,7 @@ pub(crate) struct Shared {
 pub(crate) struct Orders {
     pub leave: bool,
     pub stop: bool,
-    pub show_placements: bool,
+    pub show_map: bool,
 }
 
 impl Shared {
@@ -62,7 +61,7 @@ impl Shared {
             status: ArcSwap::from_pointee(status),
             phase_changed: Default::default(),
             last_dial_error: ArcSwapOption::empty(),
-            placements_for: Pile::default(),
+            map_readers: Pile::default(),
         }
     }
 
@@ -72,7 +71,7 @@ impl Shared {
 
     /// Begins an attempt at a batch, and returns whether every key has its answer already.
     #[inline]
-    pub fn prepare(&self, lookups: &mut Lookups, now: Now) -> bool {
+    pub fn prepare(&self, lookups: &mut Lookups, now: Moment) -> bool {
         lookups.begin(self.cluster.load(Ordering::Relaxed));
         if !self.is_stopped() {
             self.mirror.prepare(lookups, now);
@@ -81,21 +80,23 @@ impl Shared {
     }
 
     /// Hands requests to the engine. It is not woken for those that its next round will take.
-    pub fn submit(&self, mut taken: Parcel) {
-        let mut untaken = taken.excess(self.queue.room());
+    pub fn submit(&self, mut taken: Parcel, mailbox: &Arc<Mailbox>) {
+        let untaken = taken.excess(self.queue.room());
         if let Some(deadline) = taken.first_deadline()
-            && self.queue.add(taken, start_by(Moment(boot_nanos()), deadline))
+            && self.queue.add(taken, mailbox.clone(), start_by(Moment(boot_nanos()), deadline))
         {
             self.wake();
         }
         // The queue's fence is behind us, so either the engine took the requests or its end shows.
-        let stopped = self.is_stopped();
-        if stopped {
-            self.queue.take(&mut untaken);
+        if !self.is_stopped() {
+            return untaken.refuse(mailbox, Error::TryAgain);
         }
+        let mut left = Vec::new();
+        self.queue.take(&mut left);
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
-        let write_error = if stopped { Error::Unknown } else { Error::TryAgain };
-        untaken.refuse(write_error);
+        untaken.refuse(mailbox, Error::Unknown);
+        let left = left.into_iter().filter_map(|envelope| envelope.thing.requests);
+        left.for_each(|(parcel, mailbox)| parcel.refuse(&mailbox, Error::Unknown));
     }
 
     pub fn order(&self, change: impl FnOnce(&mut Orders)) {
@@ -110,17 +111,17 @@ impl Shared {
     }
 
     /// For the engine: moves the requests to `out`, and takes the orders.
-    pub fn take(&self, out: &mut Parcel) -> Orders {
+    pub fn take(&self, out: &mut Vec<Envelope>) -> Orders {
         self.queue.take(out);
         self.orders.take().fold(Orders::default(), |all, one| Orders {
             leave: all.leave || one.leave,
             stop: all.stop || one.stop,
-            show_placements: all.show_placements || one.show_placements,
+            show_map: all.show_map || one.show_map,
         })
     }
 
     /// For the engine, as it ends: refuses all later requests and moves the queued ones to `out`.
-    pub fn close(&self, out: &mut Parcel) {
+    pub fn close(&self, out: &mut Vec<Envelope>) {
         self.stopped.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         self.queue.take(out);

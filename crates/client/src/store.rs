@@ -123,12 +123,20 @@ impl Store {
     /// `None` if the node does not answer within a second.
     #[cfg(feature = "comparisons")]
     pub fn placements(&self) -> Option<(u64, Vec<hotshard_map::Placement>)> {
+        self.with_map(|map| (map.settings.seed, map.shards.iter().map(|it| it.placement).collect()))
+    }
+
+    /// What `look` makes of the node's map. It runs on the node's thread, so it must be quick and not panic.
+    /// `None` if the node does not answer within a second.
+    #[doc(hidden)]
+    pub fn with_map<T: Send + 'static>(&self, look: fn(&hotshard_map::Map) -> T) -> Option<T> {
         if self.has_failed() {
             return None;
         }
         let (sender, answer) = std::sync::mpsc::channel();
-        self.shared().placements_for.add(sender);
-        self.shared().order(|orders| orders.show_placements = true);
+        // The caller may have stopped waiting.
+        self.shared().map_readers.add(Box::new(move |map| _ = sender.send(look(map))));
+        self.shared().order(|orders| orders.show_map = true);
         answer.recv_timeout(Duration::from_secs(1)).ok()
     }
 
@@ -137,14 +145,9 @@ impl Store {
         Pipeline::new(self.clone(), wake)
     }
 
-    pub(crate) fn drive(&self, wait: Duration) {
-        self.0.helm.drive(self.shared(), wait);
-    }
-
-    pub(crate) fn stop_driving(&self) {
-        if let Some(own) = self.0.engine.as_ref().filter(|_| self.0.helm.give_back()) {
-            own.thread().unpark();
-        }
+    #[inline]
+    pub(crate) fn helm(&self) -> &Arc<Helm> {
+        &self.0.helm
     }
 
     #[inline]

@@ -156,7 +156,7 @@ fn every_kind_of_call_ends_while_the_nodes_thread_is_stuck() {
 
 #[test]
 fn a_caller_that_stands_still_inside_the_library_does_not_stop_the_node() {
-    /// The library drops a waker when it gets a newer one, which is a place to stop its caller.
+    /// The library drops any waker but the first when it gets a newer one, which is a place to stop its caller.
     struct Stalling(Arc<Barrier>);
     impl Wake for Stalling {
         fn wake(self: Arc<Self>) {}
@@ -172,14 +172,15 @@ fn a_caller_that_stands_still_inside_the_library_does_not_stop_the_node() {
     let (stuck, mut slow) = (stop_thread(&store), store.get("k"));
     let stalling = Waker::from(Arc::new(Stalling(gate.clone())));
     let slow = thread::Builder::new().name("slow".into()).spawn(move || {
-        for waker in [stalling, Waker::noop().clone()] {
+        for waker in [Waker::noop().clone(), stalling, Waker::noop().clone()] {
             let _ = pin!(&mut slow).poll(&mut Context::from_waker(&waker));
         }
     });
     gate.wait();
     drop(stuck);
-    // By then the node has ended the slow caller's request, and only the node refuses a long key.
+    // By then the node has ended the slow caller's request, and it must still take others.
     thread::sleep(hotshard_client::REQUEST_LIMIT + 10 * SHORT);
+    drop(stop_thread(&store));
     let refusal = block_on(store.delete(vec![0; MAX_KEY + 1]));
     gate.wait();
     slow.unwrap().join().unwrap();
@@ -389,4 +390,36 @@ fn an_armed_pipeline_is_woken_for_a_job_that_ends_without_the_node() {
         pipeline.drain(&mut results);
         assert_eq!(results.len(), 1);
     }
+}
+
+#[test]
+fn a_thread_that_waits_runs_the_node_until_it_stays_away() {
+    let (store, _coordinator) = lonely();
+    let (tell, runner) = mpsc::channel();
+    let mut other = store.pipeline(move || _ = tell.send(thread::current().id()));
+    let mut ask = || {
+        other.drain(&mut Vec::new());
+        other.submit(0, Job::Count, SHORT);
+        assert!(other.arm());
+        other.flush();
+    };
+    let (mut pipeline, began, mut results) = (store.pipeline(|| ()), Instant::now(), Vec::new());
+    loop {
+        ask();
+        pipeline.submit(7, lookups(2), 3 * SHORT);
+        pipeline.wait(Duration::MAX);
+        pipeline.drain(&mut results);
+        assert!(matches!(results.pop(), Some((7, Done::Lookups(batch))) if batch.len() == 2));
+        assert!(began.elapsed() < LONG);
+        if runner.recv_timeout(LONG).unwrap() == thread::current().id() {
+            break;
+        }
+    }
+    // A write that no thread had taken up would end as unknown.
+    assert_eq!(store.put("k", "v").wait(), Err(Error::TryAgain));
+    let (mut pipeline, began) = (store.pipeline(|| ()), Instant::now());
+    pipeline.submit(8, lookups(1), Duration::ZERO);
+    pipeline.pause(SHORT);
+    pipeline.drain(&mut results);
+    assert!(began.elapsed() >= SHORT && results.len() == 1);
 }

@@ -168,6 +168,11 @@ impl Cluster {
         &self.manifest.processes[self.position(role, index)]
     }
 
+    /// The CPUs that a process may run on. Empty means any.
+    pub fn cpus(&self, role: Role, index: usize) -> Vec<usize> {
+        self.layout.setup(role, index).cpus
+    }
+
     fn position(&self, role: Role, index: usize) -> usize {
         let mut processes = self.manifest.processes.iter();
         let found = processes.position(|process| process.role == role && process.index == index);

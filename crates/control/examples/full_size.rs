@@ -9,6 +9,7 @@
 #[path = "../tests/cluster/model/mod.rs"]
 mod model;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use model::{Cluster, SEGMENT, Shape, ms};
@@ -36,11 +37,17 @@ fn measure(cluster: &mut Cluster, name: &str, span: Duration) {
     );
 }
 
+/// The nodes that have shards. The planner gathers those on as few as the load needs.
+fn stewards(cluster: &Cluster) -> Vec<usize> {
+    let ids = BTreeSet::from_iter(cluster.map().shards.iter().map(|it| Some(it.placement.steward)));
+    (0..cluster.nodes.len()).filter(|&nth| ids.contains(&cluster.nodes[nth].id)).collect()
+}
+
 fn main() {
     let argument = |nth| std::env::args().nth(nth).map(|it| it.parse().expect("it takes numbers"));
     let (nodes, terabytes): (usize, _) = (argument(1).unwrap_or(128), argument(2).unwrap_or(3));
     let segments = terabytes as u64 * 1_000_000_000_000 / 2 / SEGMENT;
-    let segments_per_server = (segments * 2 + 65_536 * 2 / 3) * 105 / 100 / 12;
+    let segments_per_server = (segments * 2 + 65_536 * 2 / 3) * 102 / 100 / 12;
     let shape = Shape {
         nodes,
         servers: 12,
@@ -65,11 +72,13 @@ fn main() {
     );
     measure(&mut cluster, "idle", ms(3000));
     cluster.steady(25e6, 0.5);
-    cluster.world.records.put_rate = 300.0 / nodes as f64;
+    measure(&mut cluster, "traffic begins", ms(20_000));
+    cluster.world.records.put_rate = 300.0 / stewards(&cluster).len() as f64;
     measure(&mut cluster, "peak load", ms(20_000));
-    cluster.shift(&[0, 1]);
+    cluster.shift(&stewards(&cluster)[..2]);
     measure(&mut cluster, "a clustered shift", ms(2000));
-    cluster.nodes[5].running = false;
+    let doomed = stewards(&cluster)[2];
+    cluster.nodes[doomed].running = false;
     cluster.world.servers[3].answers = false;
     measure(&mut cluster, "a node and a server die", ms(700));
     assert_eq!((cluster.status().evictions, cluster.status().shards_recovering), (1, 0));

@@ -186,4 +186,6 @@ pub(crate) enum Step {
     },
     /// Notes that these keys have their ids back, if the era that began in this version goes on.
     Restored(hotshard_format::feed::Selection, MapVersion),
+    /// No key waits for a restore any more.
+    ForgoRestore,
 }

@@ -19,6 +19,10 @@ use crate::{
     State, Status,
 };
 
+/// Each member's messages bring polls, so a pass over the members at each would grow with the square of their number.
+/// While only nodes are heard, the passes are this far apart for each member, up to half a tick.
+const PASS_GAP: Duration = Duration::from_micros(100);
+
 /// One coordinator's logic. It owns the [`State`]. Call [`Control::poll`] after each batch of inputs.
 pub struct Control {
     shared: Shared,
@@ -26,6 +30,7 @@ pub struct Control {
     /// What it knows only while it leads.
     leader: Option<Leader>,
     outbox: Vec<Output>,
+    next_pass: Moment,
 }
 
 /// What every coordinator keeps, and the leader's parts read.
@@ -82,7 +87,13 @@ impl Control {
             sync_time: Duration::ZERO,
             clock,
         };
-        Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
+        Self {
+            shared,
+            feed: Feed::default(),
+            leader: None,
+            outbox: Vec::new(),
+            next_pass: now.moment,
+        }
     }
 
     pub fn state(&self) -> &State {
@@ -91,6 +102,7 @@ impl Control {
 
     /// Applies the next committed entry.
     pub fn apply(&mut self, command: Command, now: Now) {
+        self.next_pass = Moment::default();
         let Shared { state, leases, moves, stock, clock, .. } = &mut self.shared;
         let awake = clock.advance(now.moment);
         let tag = command.tag;
@@ -109,6 +121,7 @@ impl Control {
 
     /// Replaces the state with a newer snapshot.
     pub fn install(&mut self, state: State, now: Now) {
+        self.next_pass = Moment::default();
         let awake = self.shared.clock.advance(now.moment);
         self.shared.leases.follow(&state.map, awake);
         self.shared.state = state;
@@ -121,6 +134,7 @@ impl Control {
     /// Everything that was committed before this process started has been applied. Until this is
     /// called, no lease is granted.
     pub fn caught_up(&mut self, now: Now) {
+        self.next_pass = Moment::default();
         self.shared.clock.advance(now.moment);
         self.shared.leases.caught_up = true;
     }
@@ -147,6 +161,7 @@ impl Control {
         if leading == self.leader.is_some() {
             return;
         }
+        self.next_pass = Moment::default();
         if leading {
             self.shared.stock.begin_to_lead(&self.shared.state, awake);
         }
@@ -164,6 +179,8 @@ impl Control {
         match (message, &mut self.leader) {
             (ToCoordinator::Renew(renewal), _) => self.renew(link, &renewal, now),
             _ if !self.feed.follows(link, &self.shared.state.map) => {}
+            // It would be evicted before it had found itself in the map.
+            (ToCoordinator::Join(..), _) if self.feed.awaits_map(link, &self.shared.state.map) => {}
             (ToCoordinator::Reach(from, reach), _) => self.shared.group.told(from, reach, awake),
             (ToCoordinator::Grown(bytes), _) => self.shared.stock.grown(bytes),
             (ToCoordinator::Survey(from, survey), _) if self.shared.state.may_propose(from) => {
@@ -202,6 +219,7 @@ impl Control {
 
     /// A message from another coordinator. It may be lost, late or repeated.
     pub fn gossip(&mut self, gossip: Gossip, now: Now) {
+        self.next_pass = Moment::default();
         let awake = self.shared.clock.advance(now.moment);
         self.shared.leases.gossip(gossip, &self.shared.state.map, awake);
     }
@@ -240,11 +258,14 @@ impl Control {
         out.append(&mut self.outbox);
         let Shared { state, leases, group, second, ages, stock, .. } = &mut self.shared;
         second.follow(&state.map, now.moment);
-        ages.follow(state, leases, awake);
         stock.follow(state, awake);
-        group.review(state, leases, self.leader.is_some(), awake);
         let map = &state.map;
-        leases.poll(map, (now.moment, awake), group.standing(), out);
+        if now.moment >= self.next_pass {
+            self.next_pass = now.moment + (PASS_GAP * map.members.len() as u32).min(TICK / 2);
+            ages.follow(state, leases, awake);
+            group.review(state, leases, self.leader.is_some(), awake);
+            leases.poll(map, (now.moment, awake), group.standing(), out);
+        }
         let mut next = self.feed.poll(map, now.moment, out).min(now.moment + TICK);
         if let Some(leader) = &mut self.leader {
             next = next.min(leader.poll(self.shared.view(now), &self.feed, out));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::Moment;
-use hotshard_map::{Change, Delta, Deltas, Globals, Map, Packed, Renewal, ToNode};
+use hotshard_map::{Change, Delta, Deltas, Globals, Map, Packed, PackedMap, Renewal, ToNode};
 
 use crate::{LinkId, Output};
 
@@ -21,6 +21,13 @@ const GATHER: Duration = Duration::from_millis(10);
 /// and renewals must not wait while all of that is copied.
 const BURST_BYTES: usize = 4 << 20;
 const BETWEEN_BURSTS: Duration = Duration::from_micros(100);
+/// No whole map is sent while this much of them is on its way. A crowd that joins a large cluster would
+/// otherwise fill the coordinator's memory and link, and each node would give up before its map had come.
+const MAPS_BYTES: usize = 32 << 20;
+/// For this long at most, a whole map counts as on its way.
+const MAP_ARRIVES: Duration = Duration::from_secs(1);
+/// For this long, one encoding of the whole map serves all who need it.
+const MAP_SERVES: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct Link {
@@ -31,6 +38,8 @@ struct Link {
     /// What it will have once it has read all that was sent.
     sent: MapVersion,
     due: bool,
+    /// The version of the last whole map that it was sent, and when.
+    whole: (MapVersion, Moment),
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +48,8 @@ pub(crate) struct Feed {
     /// Consecutive, ending at the map's version.
     history: VecDeque<Packed>,
     history_bytes: usize,
+    /// A map from which the history leads on, and when it was encoded.
+    whole: Option<(PackedMap, Moment)>,
     /// When every link is next brought up to date, if any is behind.
     broadcast: Option<Moment>,
     /// As of the newest delta.
@@ -65,6 +76,16 @@ impl Feed {
     /// Whether the node on this link has said that it follows this cluster, or none yet.
     pub fn follows(&self, id: LinkId, map: &Map) -> bool {
         self.links.get(&id).is_some_and(|link| link.follows(map))
+    }
+
+    /// Whether the node on this link has yet to be sent a whole map.
+    pub fn awaits_map(&self, id: LinkId, map: &Map) -> bool {
+        self.links.get(&id).is_some_and(|link| link.sent < self.oldest(map))
+    }
+
+    /// The oldest version from which the history leads on.
+    fn oldest(&self, map: &Map) -> MapVersion {
+        MapVersion(map.version.0.saturating_sub(self.history.len() as u64))
     }
 
     /// The newest link of a member.
@@ -117,8 +138,11 @@ impl Feed {
     /// Sends what is due, and returns when more will be.
     pub fn poll(&mut self, map: &Map, now: Moment, out: &mut Vec<Output>) -> Moment {
         let everyone = self.broadcast.take_if(|due| *due <= now).is_some();
-        let mut due = Vec::new();
+        let oldest = self.oldest(map);
+        self.whole.take_if(|(whole, made)| whole.version < oldest || now - *made > MAP_SERVES);
+        let (mut due, mut maps) = (Vec::new(), 0);
         for (id, link) in &mut self.links {
+            maps += usize::from(link.have < link.whole.0 && now - link.whole.1 < MAP_ARRIVES);
             link.due = (link.due || everyone) && link.sent < map.version && link.follows(map);
             due.extend(link.due.then_some((*id, link)));
         }
@@ -128,16 +152,22 @@ impl Feed {
             if bytes >= BURST_BYTES {
                 return now + BETWEEN_BURSTS;
             }
-            let missing = (map.version.0 - link.sent.0) as usize;
-            let message = if let Some(first) = self.history.len().checked_sub(missing) {
-                bytes += self.history.range(first..).map(Packed::bytes).sum::<usize>();
-                ToNode::Deltas(Deltas(self.history.range(first..).cloned().collect()))
-            } else {
-                bytes += map_bytes(map);
-                ToNode::Map(Box::new(map.clone()))
-            };
+            if link.sent < oldest {
+                // Barriers wait for a member.
+                if maps * map_bytes(map) >= MAPS_BYTES && !link.is_member(map) {
+                    continue;
+                }
+                let (whole, _) = self.whole.get_or_insert_with(|| (PackedMap::new(map), now));
+                (link.sent, link.whole) = (whole.version, (whole.version, now));
+                (maps, bytes) = (maps + 1, bytes + map_bytes(map));
+                out.push(Output::Send(id, ToNode::Map(whole.clone())));
+            }
+            let missing = self.history.range((link.sent.0 - oldest.0) as usize..);
+            if missing.len() > 0 {
+                bytes += missing.clone().map(Packed::bytes).sum::<usize>();
+                out.push(Output::Send(id, ToNode::Deltas(Deltas(missing.cloned().collect()))));
+            }
             (link.sent, link.due) = (map.version, false);
-            out.push(Output::Send(id, message));
         }
         self.broadcast.unwrap_or(Moment::NEVER)
     }
@@ -148,6 +178,10 @@ fn map_bytes(map: &Map) -> usize {
 }
 
 impl Link {
+    fn is_member(&self, map: &Map) -> bool {
+        self.member.is_some_and(|id| map.members.contains_key(&id))
+    }
+
     fn follows(&self, map: &Map) -> bool {
         self.cluster == 0 || self.cluster == map.settings.cluster
     }
@@ -168,6 +202,34 @@ mod tests {
             feed.record(&Delta { version: map.version, changes }, &map, true, now);
             assert_eq!(feed.broadcast.take(), Some(due));
         }
+    }
+
+    #[test]
+    fn a_crowd_gets_one_encoding_of_a_large_map_in_turns() {
+        let at = |millis| Moment(0) + Duration::from_millis(millis);
+        let first = MapVersion(9);
+        let mut map = Map { version: first, segments: vec![None; 790_000], ..Map::default() };
+        let mut feed = Feed::default();
+        (0..400).for_each(|link| feed.renewed(LinkId(link), &Renewal::default()));
+        let sent = |feed: &mut Feed, map: &Map, millis| {
+            let mut out = Vec::new();
+            while feed.poll(map, at(millis), &mut out) < Moment::NEVER {}
+            Vec::from_iter(out.into_iter().map(|output| match output {
+                Output::Send(link, ToNode::Map(map)) => (link.0, map.version.0),
+                Output::Send(link, ToNode::Deltas(deltas)) => (link.0, deltas[0].version.0),
+                _ => unreachable!(),
+            }))
+        };
+        assert_eq!(sent(&mut feed, &map, 0), [(0, 9), (1, 9)]);
+        assert_eq!([1, 2].map(|link| feed.awaits_map(LinkId(link), &map)), [false, true]);
+
+        map.version = first.next();
+        feed.record(&Delta { version: map.version, changes: Vec::new() }, &map, false, at(50));
+        feed.closed(LinkId(0));
+        assert_eq!(sent(&mut feed, &map, 100), [(2, 9), (2, 10)]);
+        feed.renewed(LinkId(1), &Renewal { have: first, ..Renewal::default() });
+        assert_eq!(sent(&mut feed, &map, 200), [(3, 9), (3, 10), (1, 10)]);
+        assert_eq!(sent(&mut feed, &map, 2100), [(4, 10), (5, 10)], "silent nodes lose their turn");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::ids::{Incarnation, ServerId, ShardId};
 use hotshard_format::time::Moment;
 use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
@@ -143,7 +143,9 @@ pub enum Request {
     /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
     /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
     /// in the time that the operator has `waited` counts.
-    AcceptLoss { give_up_servers: bool, waited: Duration },
+    ///
+    /// It is also refused until the operator has `saved` the values of the [disputed](Refusal::Disputed) shards.
+    AcceptLoss { give_up_servers: bool, waited: Duration, saved: Vec<ShardId> },
     /// Done when every server that is up has answered in the time that the operator has `waited`.
     /// It changes nothing.
     ConfirmServers { waited: Duration },
@@ -151,6 +153,8 @@ pub enum Request {
     LabelServer { address: String, rack: Rack },
     /// Says that a restore has given these keys their ids back, in the era that began in this version.
     Restored(hotshard_format::feed::Selection, hotshard_format::ids::MapVersion),
+    /// Done when no key waits for a restore any more.
+    ForgoRestore,
 }
 
 /// How far a [`Request`] has come.
@@ -218,4 +222,6 @@ pub enum Refusal {
          one back or add one, and drain it again"
     )]
     OpenWrites(u64),
+    #[error("{} shards have tables of an earlier release that differ, and the values in doubt are not saved", .0.len())]
+    Disputed(Vec<ShardId>),
 }

@@ -54,8 +54,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .filter(|ledger| ledger.has_past || ledger.since < map.last_forfeit)
             .flat_map(|ledger| &ledger.prefixes)
             .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
+            .chain(&map.feed.unrestored)
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
+        unrestored_prefixes: map.feed.unrestored.len() as u64,
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
@@ -256,7 +258,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
         (
             view.map.shards_with_lost_slots().count() as u64,
-            "shards have a slot with no good replica; `hotshard accept-loss` deletes such slots",
+            "shards have a slot with no good replica; `hotshard accept-loss` deletes such slots, or in an upgrade takes them from the undamaged table, and saves the values in doubt",
         ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
@@ -278,7 +280,10 @@ fn warnings(status: &Status) -> Vec<String> {
         ),
     });
     let crowded = "the pool is crowded: new keys and longer values are refused, so that the rest can be written";
-    loss.into_iter().chain((status.space == Space::Crowded).then(|| crowded.to_owned())).collect()
+    let unrestored = "a ledger's keys wait for `hotshard restore`; if its folder is gone, run `hotshard accept-loss --no-restore`";
+    let refusals =
+        [(status.space == Space::Crowded, crowded), (status.unrestored_prefixes > 0, unrestored)];
+    loss.into_iter().chain(refusals.iter().filter(|it| it.0).map(|it| it.1.to_owned())).collect()
 }
 
 fn late_parts(status: &Status, view: View) -> Vec<String> {

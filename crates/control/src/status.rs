@@ -51,6 +51,8 @@ pub struct Status {
     pub ledgers: u32,
     /// The prefixes of those that may have values from before this era, and of those that were restored.
     pub restorable_prefixes: Vec<String>,
+    /// How many have keys that refuse some writes until they are restored.
+    pub unrestored_prefixes: u64,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,
     /// Segments that were short of a replica and have been emptied, since the cluster was created.

@@ -106,16 +106,28 @@ impl Connection {
 
     /// Has a memory server run these verbs, and returns the last words of their results.
     pub async fn run<const N: usize>(&mut self, verbs: &[Verb<'_>]) -> io::Result<[u64; N]> {
-        let mut request = Vec::new();
-        let start = frame::begin(&mut request);
-        verbs.iter().for_each(|verb| verb.encode(&mut request));
-        frame::end(&mut request, start);
-        self.send_frame(&request).await?;
+        self.send_verbs(verbs).await?;
         let reply = self.receive_frame(1 + verbs.len() * size_of::<[u64; N]>()).await?;
         let words = reply.strip_prefix(&[DONE]).and_then(|it| it.as_chunks().0.last_chunk());
         words
             .map(|it| it.map(u64::from_le_bytes))
             .ok_or_else(|| io::Error::other("it refused a verb"))
+    }
+
+    /// Reads from a memory server's region.
+    pub async fn read(&mut self, offset: u64, length: u32) -> io::Result<Vec<u8>> {
+        self.send_verbs(&[Verb::Read { offset, length }]).await?;
+        let reply = self.receive_frame(1 + length as usize).await?;
+        let bytes = reply.strip_prefix(&[DONE]).filter(|it| it.len() == length as usize);
+        bytes.map(Vec::from).ok_or_else(|| io::Error::other("it refused a read"))
+    }
+
+    async fn send_verbs(&mut self, verbs: &[Verb<'_>]) -> io::Result<()> {
+        let mut request = Vec::new();
+        let start = frame::begin(&mut request);
+        verbs.iter().for_each(|verb| verb.encode(&mut request));
+        frame::end(&mut request, start);
+        self.send_frame(&request).await
     }
 
     /// The cluster that has claimed a memory server's region, or zero.

@@ -37,7 +37,7 @@ struct Head {
 /// The length of a batch's head.
 pub const HEAD: usize = size_of::<Head>();
 /// A builder keeps the buffers of this many batches for use again, unless they are larger than this.
-const SPARES: usize = 2;
+const SPARES: usize = 6;
 const MOST_KEPT: usize = 256 << 10;
 
 /// The most that a reply takes in a batch, apart from an old value.
@@ -128,7 +128,13 @@ impl Builder {
         self.bytes.len().max(HEAD) + self.trailer.len().next_multiple_of(8)
     }
 
+    /// For prefetching.
+    pub fn buffer(&self) -> &Vec<u8> {
+        &self.bytes
+    }
+
     /// Adds a record, and returns a slot for it with no version yet.
+    #[inline]
     pub fn record(&mut self, tag: u32, record: Record<'_>, checksums: &Checksums) -> Slot {
         self.bytes.resize(self.bytes.len().max(HEAD), 0);
         let start = self.bytes.len() as u32;
@@ -156,7 +162,7 @@ impl Builder {
         if slot.is_hidden() { damaged.hidden() } else { damaged }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn entry(&mut self, entry: &Entry<'_>) {
         self.packer.pack(entry, self.last, &mut self.trailer);
     }

@@ -33,6 +33,16 @@ impl Selection {
         self.prefixes.iter().any(|prefix| key.starts_with(prefix))
             && xxh3_64(key) % parts + 1 == part
     }
+
+    /// Whether these have between them every key with the prefix.
+    pub fn cover(all: &[Self], prefix: &[u8]) -> bool {
+        let sharers =
+            || all.iter().filter(|it| it.prefixes.iter().any(|it| prefix.starts_with(it)));
+        sharers().any(|Self { part: (_, parts), .. }| {
+            (1..=parts.get())
+                .all(|nth| sharers().any(|it| (it.part.0.get(), it.part.1) == (nth, *parts)))
+        })
+    }
 }
 
 /// How far a steward's feed has come.
@@ -230,6 +240,7 @@ impl<'a> Asked<'a> {
             | Write::GetFields(_)
             | Write::Atomic(_)
             | Write::ReturnAtMost(_)
+            | Write::Restoring { .. }
             | Write::Outline(_) => return None,
         })
     }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use indexmap::IndexMap;
+use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::append;
@@ -15,6 +16,13 @@ use crate::time::UnixMillis;
 
 /// Past this many names, a table finds them sooner than a search for each.
 const FEW_NAMES: usize = 16;
+/// Or past this many, in a hash of this length.
+const FEW_IN: (usize, usize) = (4, 4 << 10);
+/// From this length on, it pays to look for a name's bytes before going through the fields.
+const LONG: usize = 1 << 10;
+/// Fields of equal lengths are passed this many at a time. Where they differ, that is tried again after so many.
+const RUN: usize = 8;
+const BETWEEN_RUNS: usize = 64;
 
 const EXPIRES: [u8; 2] = [0x80, 0];
 const EARLIEST: [u8; 2] = [0x81, 0];
@@ -52,8 +60,8 @@ impl<'a> Fields<'a> {
 
     /// The same, with their expiry times.
     #[inline]
-    pub fn entries(mut self) -> impl Iterator<Item = Field<'a>> + Clone {
-        std::iter::from_fn(move || Some(self.take_first()?.0))
+    pub fn entries(self) -> impl Iterator<Item = Field<'a>> + Clone {
+        Entries(self)
     }
 
     /// When the first of a stored hash's fields expires. This reads only its start.
@@ -65,7 +73,7 @@ impl<'a> Fields<'a> {
     /// The value of one field.
     #[inline]
     pub fn get(self, name: impl AsRef<[u8]>) -> Option<&'a [u8]> {
-        self.iter().find(|(found, _)| is_same_name(found, name.as_ref())).map(|(_, value)| value)
+        Some(self.find_from(&mut { self }, name.as_ref())?.value)
     }
 
     /// The value of each of these fields. However many they are, the time is linear.
@@ -79,21 +87,42 @@ impl<'a> Fields<'a> {
     /// The same, with their expiry times.
     pub fn find_many(
         self,
-        names: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
+        mut names: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
     ) -> impl ExactSizeIterator<Item = Option<Field<'a>>> {
-        let by_name = || self.entries().map(|it| (it.name, it)).collect::<HashMap<_, _>>();
-        let table = (names.len() > FEW_NAMES).then(by_name);
+        let (count, few) =
+            (names.len(), if self.0.len() < FEW_IN.1 { FEW_NAMES } else { FEW_IN.0 });
+        let found = if count > few { self.find_all(names.by_ref()) } else { Vec::new() };
         let mut rest = self;
-        names.map(move |name| match &table {
-            Some(table) => table.get(name.as_ref()).copied(),
-            None => self.find_from(&mut rest, name.as_ref()),
+        (0..count).map(move |nth| match found.get(nth) {
+            Some(&field) => field,
+            None => self.find_from(&mut rest, names.next()?.as_ref()),
         })
+    }
+
+    /// Goes through the fields once. A name's length and last bytes spare most of them the table.
+    fn find_all(self, names: impl Iterator<Item = impl AsRef<[u8]>>) -> Vec<Option<Field<'a>>> {
+        const CLASSES: usize = 1 << 10;
+        let class = |name: &[u8]| {
+            let [one, last] = name.last_chunk::<2>().copied().unwrap_or_default().map(usize::from);
+            (name.len() * 101 + one * 37 + last) % CLASSES
+        };
+        let (names, mut is_wanted) = (Vec::from_iter(names), [false; CLASSES]);
+        names.iter().for_each(|name| is_wanted[class(name.as_ref())] = true);
+        let mut found: HashMap<&[u8], Option<Field<'a>>> =
+            names.iter().map(|name| (name.as_ref(), None)).collect();
+        for field in self.entries().filter(|field| is_wanted[class(field.name)]) {
+            found.get_mut(field.name).into_iter().for_each(|it| _ = it.get_or_insert(field));
+        }
+        names.iter().map(|name| found[name.as_ref()]).collect()
     }
 
     /// Goes round once from `rest`, since fields tend to be asked for in their order.
     #[inline]
     fn find_from(self, rest: &mut Self, name: &[u8]) -> Option<Field<'a>> {
         for (mut from, stop) in [(*rest, 0), (self, rest.0.len())] {
+            if from.0.len() >= stop + LONG {
+                from = from.skip_toward(name, stop);
+            }
             while from.0.len() > stop
                 && let Some((field, _)) = from.take_first()
             {
@@ -106,9 +135,68 @@ impl<'a> Fields<'a> {
         None
     }
 
+    /// Leaves out the fields that end before the bytes of `name` first occur, short of the last `stop` bytes.
+    ///
+    /// Each step to the next field waits for the last one's load. The search does not, so it also brings
+    /// the fields into the cache, and for an absent name it is nearly always all the work.
+    #[inline(never)]
+    fn skip_toward(mut self, name: &[u8], stop: usize) -> Self {
+        let Some(at) = memmem::find(&self.0[..self.0.len() - stop], name) else {
+            return Self::default();
+        };
+        self.skip(self.0.len() - at + 1);
+        self
+    }
+
+    /// Takes fields away for as long as that leaves `least` bytes, and counts them.
+    #[inline]
+    fn skip(&mut self, least: usize) -> usize {
+        let mut count = 0;
+        loop {
+            for _ in 0..BETWEEN_RUNS {
+                let mut next = *self;
+                if next.take_first().is_none() || next.0.len() < least {
+                    return count;
+                }
+                (*self, count) = (next, count + 1);
+            }
+            count += self.skip_run(least);
+        }
+    }
+
+    /// The same, for whole groups of fields that have the first one's short lengths. It knows where to look
+    /// for those, so no load waits for another.
+    #[inline]
+    fn skip_run(&mut self, least: usize) -> usize {
+        let Some(&name @ ..0x80) = self.0.first() else { return 0 };
+        let second = 1 + usize::from(name);
+        let Some(&value @ ..0x80) = self.0.get(second) else { return 0 };
+        let (width, mut count) = (second + 1 + usize::from(value), 0);
+        while self.0.len() >= least + RUN * width {
+            let differs =
+                |nth: usize| (self.0[nth * width] ^ name) | (self.0[nth * width + second] ^ value);
+            if (0..RUN).fold(0, |any, nth| any | differs(nth)) != 0 {
+                break;
+            }
+            (self.0, count) = (&self.0[RUN * width..], count + RUN);
+        }
+        count
+    }
+
     /// Counts the fields.
-    pub fn len(self) -> usize {
-        self.iter().count()
+    pub fn len(mut self) -> usize {
+        self.skip(0)
+    }
+
+    /// Finds a field, and the place for another value of it.
+    #[doc(hidden)]
+    pub fn cut(self, name: &'a [u8]) -> Cut<'a> {
+        let mut rest = self;
+        let Some(field) = self.find_from(&mut rest, name) else {
+            return Cut { field: None, name, before: self.0, after: &[] };
+        };
+        let value_at = field.name.as_ptr_range().end.addr() - self.0.as_ptr().addr();
+        Cut { field: Some(field), name, before: &self.0[..value_at], after: rest.0 }
     }
 
     /// Whether there are no fields. A hash that has none does not exist.
@@ -159,6 +247,41 @@ impl<'a> Fields<'a> {
     pub fn select(self, names: Fields<'_>, named: bool) -> FieldsBuf {
         let names: IndexMap<_, _> = names.iter().collect();
         self.entries().filter(|field| names.contains_key(field.name) == named).collect()
+    }
+}
+
+/// A stored hash without the value of one field.
+#[doc(hidden)]
+pub struct Cut<'a> {
+    pub field: Option<Field<'a>>,
+    name: &'a [u8],
+    before: &'a [u8],
+    after: &'a [u8],
+}
+
+impl Cut<'_> {
+    /// The hash with this value. The field keeps its expiry, and a new one has none.
+    pub fn with(&self, value: &[u8]) -> Vec<u8> {
+        let carried = self.name.len() + value.len() + 2 * size_of::<u32>();
+        let mut all = Vec::with_capacity(self.before.len() + carried + self.after.len());
+        all.extend_from_slice(self.before);
+        for part in self.field.is_none().then_some(self.name).into_iter().chain([value]) {
+            append(&serde_bytes::Bytes::new(part), &mut all);
+        }
+        all.extend_from_slice(self.after);
+        all
+    }
+}
+
+#[derive(Clone)]
+struct Entries<'a>(Fields<'a>);
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = Field<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Field<'a>> {
+        Some(self.0.take_first()?.0)
     }
 }
 
@@ -215,7 +338,7 @@ impl FieldsBuf {
         all
     }
 
-    /// Adds fields that have no marks, the first of which `expires`.
+    /// Adds fields as they are, with a mark before the first if that `expires`.
     #[doc(hidden)]
     #[inline]
     pub fn push_encoded(&mut self, expires: Option<UnixMillis>, fields: Fields<'_>) {
@@ -333,8 +456,38 @@ mod tests {
         }
 
         #[test]
+        fn a_name_is_not_found_in_a_value_or_a_mark(pairs in pairs(), time in 1u64..3) {
+            let decoy = FieldsBuf::from_iter(pairs.clone()).into_bytes();
+            let mut hash = FieldsBuf::from_iter([(&b"long"[..], &[9; LONG][..]), (b"decoy", &decoy)]);
+            let expires = Some(UnixMillis(time));
+            hash.extend(pairs.iter().step_by(2).map(|(name, value)| Field { name, value, expires }));
+            for (name, _) in &pairs {
+                let first = pairs.iter().step_by(2).find(|pair| pair.0 == *name);
+                prop_assert_eq!(hash.fields().get(name), first.map(|pair| &pair.1[..]));
+            }
+        }
+
+        #[test]
+        fn runs_of_equal_lengths_hide_no_field(
+            runs in vec((0usize..200, prop_oneof![0usize..3, 126usize..130], 0u64..4), 1..6),
+            cut_off in 0usize..2,
+        ) {
+            let (mut hash, mut names) = (FieldsBuf::new(), (0u16..).map(u16::to_be_bytes));
+            for (count, length, time) in runs {
+                let (value, expires) = (&vec![length as u8; length][..], (time == 1).then_some(UnixMillis(1)));
+                names.by_ref().take(count).for_each(|name| hash.extend([Field { name: &name, value, expires }]));
+            }
+            let hash = Fields(&hash.0[..hash.0.len().saturating_sub(cut_off)]);
+            prop_assert_eq!(hash.len(), hash.iter().count());
+            for (name, value) in hash.iter().skip(cut_off).step_by(7) {
+                prop_assert_eq!(hash.get(name).map(<[u8]>::as_ptr_range), Some(value.as_ptr_range()));
+            }
+        }
+
+        #[test]
         fn noise_reads_as_no_more_than_it_holds(noise: Vec<u8>) {
             let read: FieldsBuf = Fields::new(&noise).iter().collect();
+            prop_assert_eq!(Fields::new(&noise).len(), read.fields().iter().count());
             prop_assert!(read.into_bytes().len() <= noise.len());
         }
     }

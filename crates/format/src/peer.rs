@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
-use crate::ids::{Epoch, RequestId, ShardId};
+use crate::ids::{Epoch, Incarnation, RequestId, ShardId};
 use crate::packed::LentWrite;
 use crate::record::Kind;
 use crate::slot::{Fingerprint, Slot};
@@ -119,10 +119,40 @@ pub enum Message<'a> {
     Locate(u64, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A [location](crate::location) for each.
     Located(u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Asks an owner for the tags in these buckets. It replies as to `Locate`, with 4 bytes for each and a zero to
+    /// end them, or with nothing if it lacks a bucket.
+    Tags(u64, ShardId, std::ops::Range<u32>),
     /// The steward of this epoch asks a former one for a page of the index.
     Claim(ShardId, Epoch, u32),
     /// All slots of that page by position, or none if it cannot be given now.
     Supply(ShardId, Epoch, u32, Vec<Slot>),
+    /// Frames, with their lengths, for a member that the sender misses. With none it only calls that member.
+    Relay(Incarnation, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The same as they are passed on, with the member that they are from.
+    Relayed(Incarnation, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Between the giver of a shard and its steward in this epoch.
+    Ids {
+        shard: ShardId,
+        epoch: Epoch,
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        about: Box<AboutIds>,
+    },
+    /// The write ends with [`Error::TryAgain`] because the steward's line has overflowed, and was not applied.
+    Shed(RequestId),
+    /// The sender is loading about so many distinct keys, or with zero cannot tell. It only guides the tables' growth.
+    Loading(u64),
+}
+
+/// What they say of the [chunks](crate::seen::Chunks) of one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AboutIds {
+    /// The giver knows the ids in all chunks before this one.
+    Offer(u64),
+    /// The hashes of some ids.
+    Ask(Vec<u64>),
+    /// Each of those, with the chunks that may hold it.
+    Chunks(Vec<(u64, Vec<u64>)>),
 }
 
 /// Nine messages in ten are these, so they have fixed layouts, under codes that postcard's
@@ -147,6 +177,7 @@ impl<'a> Message<'a> {
             | Self::Page { request, .. }
             | Self::Tallies(request, _)
             | Self::Refused(request)
+            | Self::Shed(request)
             | Self::Failed(request, _) => Some(request),
             _ => None,
         }
@@ -289,7 +320,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..20, LOOKUP..=LAST_WRITTEN], noise: Vec<u8>) {
+        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..24, LOOKUP..=LAST_WRITTEN], noise: Vec<u8>) {
             let bytes = [&[kind], &noise[..]].concat();
             if let Some((message, _)) = Message::decode(&bytes) {
                 let mut again = Vec::new();

@@ -140,7 +140,7 @@ impl<'a> Record<'a> {
     }
 
     /// Reads the record at the start of `bytes`, if one was written at that address.
-    #[inline]
+    #[inline(always)]
     pub fn decode(bytes: &'a [u8], at: Address, checksums: &Checksums) -> Option<Self> {
         let (head, mut record, digest, rest) = Self::decode_head(bytes)?;
         let (value, rest) = rest.split_at_checked(head.value_length.get() as usize)?;

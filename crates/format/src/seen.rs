@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::ids::ShardId;
+use crate::ids::{MapVersion, ShardId};
 use crate::rules::{Rule, upheld};
 use crate::slot::Fingerprint;
 use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
@@ -72,7 +72,7 @@ impl Horizon {
 
 /// The kind of write that an id was first used for. Only a write of the same kind is a repeat of it.
 ///
-/// The numbers are stored, and there is room for 15. Writes need different kinds if one may be
+/// The numbers are stored, and there is room for 14. Writes need different kinds if one may be
 /// meant to undo the other, or if their replies have different forms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdUse {
@@ -109,6 +109,7 @@ const ENDING_BITS: u32 = 4;
 const APPLIED: u8 = 1;
 const EXISTED: u8 = 2;
 const FAILED: u8 = 4;
+const RECEIPT: u8 = u8::MAX;
 /// The errors that come from what the key held, and so are a write's result as much as a sum is.
 const ERRORS: [Error; 4] =
     [Error::NotAnInteger, Error::Overflow, Error::WrongType, Error::FieldNotAnInteger];
@@ -139,8 +140,22 @@ impl Seen {
         Until(self.until.get())
     }
 
+    /// As a restore gives it back, which never equals the original.
     pub fn kept_until(self, until: Until) -> Self {
-        Self { until: until.0.into(), ..self }
+        Self { until: until.0.saturating_add((until == self.until()).into()).into(), ..self }
+    }
+
+    /// No write's id, but a receipt: in the era that began then, a restore gave the key back every id of its
+    /// chunks before this one.
+    pub fn receipt(era: MapVersion, chunk: u64, until: Until) -> Self {
+        let (id, number) = (u128::from(era.0).to_le_bytes(), chunk.cast_signed().into());
+        Self { id, number, until: until.0.into(), use_and_ending: RECEIPT }
+    }
+
+    /// The era and the chunk, if this is a [receipt](Self::receipt).
+    pub fn as_receipt(&self) -> Option<(MapVersion, u64)> {
+        let era = MapVersion(u128::from_le_bytes(self.id) as u64);
+        (self.use_and_ending == RECEIPT).then(|| (era, self.number.get().cast_unsigned()))
     }
 
     /// The reply to a later write with this id: the first write's result, if it is of the same kind.

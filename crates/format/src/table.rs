@@ -111,7 +111,7 @@ impl Checks {
     }
 
     /// The cell's slot, if it passes its check.
-    #[inline]
+    #[inline(always)]
     pub fn slot(self, position: u32, cell: &Cell) -> Option<Slot> {
         let (slot, check) = cell.split_first_chunk()?;
         (check == self.of(position, slot)).then(|| Slot::from_bytes(*slot))
@@ -135,7 +135,7 @@ impl Checks {
     /// the steward can answer.
     ///
     /// A key has one slot, so a hit needs only its own cell to be sound.
-    #[inline]
+    #[inline(always)]
     pub fn search<const N: usize>(
         self,
         tag: u32,

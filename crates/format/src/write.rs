@@ -1,14 +1,16 @@
 //! The operations that a key's steward orders, and how they end.
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+mod id;
+mod outcome;
 
+use serde::{Deserialize, Serialize};
+
+pub use self::id::{IdDigest, WriteId};
+pub use self::outcome::{Error, Outcome};
 use crate::fields::FieldsBuf;
-use crate::record::{Content, Kind};
 use crate::seen::{IdUse, Seen};
 use crate::time::UnixMillis;
-use crate::{MAX_ID, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
+use crate::{MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 
 /// An operation on one key.
 ///
@@ -102,6 +104,9 @@ pub enum Write {
     /// Gives the key an id back that it once had, unless it knows that id.
     #[doc(hidden)]
     Remember([u8; size_of::<Seen>()]),
+    /// Begins each list of a restore. With this list, the key has been given back all its ids `up_to` that one.
+    #[doc(hidden)]
+    Restoring { up_to: Option<[u8; size_of::<Seen>()]> },
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -167,6 +172,7 @@ impl Write {
                     | Self::GetFields(_)
                     | Self::ReturnAtMost(_)
                     | Self::Outline(_)
+                    | Self::Restoring { up_to: None }
             )
         })
     }
@@ -218,7 +224,12 @@ impl Write {
     #[doc(hidden)]
     #[inline]
     pub fn sought_ids(&self) -> impl Iterator<Item = IdDigest> + use<> {
-        let restored = if let Self::Remember(_) = self { self.id() } else { None };
+        let restored = match self {
+            Self::Remember(seen) | Self::Restoring { up_to: Some(seen) } => {
+                Some(Seen::all_in(seen)[0].id())
+            }
+            _ => None,
+        };
         self.ids().map(|(id, _)| id).chain(restored)
     }
 
@@ -227,13 +238,13 @@ impl Write {
     #[inline]
     pub fn id_and_use(&self) -> Option<(IdDigest, IdUse)> {
         match *self {
-            Self::SpendOnce { id, .. } => Some((id.digest, IdUse::Spend)),
-            Self::IncrementOnce { id, by: 0.., .. } => Some((id.digest, IdUse::Add)),
-            Self::IncrementOnce { id, .. } => Some((id.digest, IdUse::Subtract)),
-            Self::IncrementUpTo { id, by: 0.., .. } => Some((id.digest, IdUse::AddUpTo)),
-            Self::IncrementUpTo { id, .. } => Some((id.digest, IdUse::SubtractUpTo)),
+            Self::SpendOnce { id, .. } => Some((id.digest(), IdUse::Spend)),
+            Self::IncrementOnce { id, by: 0.., .. } => Some((id.digest(), IdUse::Add)),
+            Self::IncrementOnce { id, .. } => Some((id.digest(), IdUse::Subtract)),
+            Self::IncrementUpTo { id, by: 0.., .. } => Some((id.digest(), IdUse::AddUpTo)),
+            Self::IncrementUpTo { id, .. } => Some((id.digest(), IdUse::SubtractUpTo)),
             Self::SpendFieldsOnce { id, ref amounts } if !amounts.is_empty() => {
-                Some((id.digest, IdUse::FirstField))
+                Some((id.digest(), IdUse::FirstField))
             }
             _ => None,
         }
@@ -303,70 +314,6 @@ pub fn most_returned(steps: &[Write]) -> usize {
     }
 }
 
-/// What tells a repeated write from a new one on the same key.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct WriteId {
-    digest: IdDigest,
-    /// The caller's bytes, which only a ledger needs.
-    bytes: [u8; MAX_ID],
-    length: u8,
-}
-
-/// What a key remembers of an id: the first half of its SHA-256. Ids may come from outside, as an
-/// auction's does, so nobody must be able to make two that count as one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdDigest(pub(crate) [u8; 16]);
-
-impl WriteId {
-    /// Takes any bytes, up to 64.
-    #[inline]
-    pub fn new(id: impl AsRef<[u8]>) -> Result<Self, Error> {
-        let mut id = Self::of(IdDigest([0; 16]), id.as_ref())?;
-        id.digest.0 = *Sha256::digest(id.as_bytes()).first_chunk().expect("a digest has 32 bytes");
-        Ok(id)
-    }
-
-    #[inline]
-    pub(crate) fn of(digest: IdDigest, id: &[u8]) -> Result<Self, Error> {
-        let mut bytes = [0; MAX_ID];
-        bytes.get_mut(..id.len()).ok_or(Error::IdTooLong)?.copy_from_slice(id);
-        Ok(Self { digest, bytes, length: id.len() as u8 })
-    }
-
-    /// The id as it was given.
-    #[inline]
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes[..self.length.into()]
-    }
-
-    #[doc(hidden)]
-    #[inline]
-    pub fn digest(&self) -> IdDigest {
-        self.digest
-    }
-}
-
-impl std::fmt::Debug for WriteId {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "WriteId(\"{}\")", self.as_bytes().escape_ascii())
-    }
-}
-
-impl Serialize for WriteId {
-    #[inline]
-    fn serialize<S: serde::Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        (self.digest, serde_bytes::Bytes::new(self.as_bytes())).serialize(output)
-    }
-}
-
-impl<'de> Deserialize<'de> for WriteId {
-    #[inline]
-    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        let (digest, id) = <(IdDigest, &[u8])>::deserialize(input)?;
-        Self::of(digest, id).map_err(serde::de::Error::custom)
-    }
-}
-
 /// When a put applies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
@@ -398,121 +345,6 @@ pub struct ExpiryGuard {
     pub sooner: bool,
 }
 
-/// What a write did.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outcome {
-    /// Whether its condition held, so that it took effect.
-    pub applied: bool,
-    /// Whether the key existed just before.
-    pub existed: bool,
-    /// What it held then, if it existed.
-    pub kind: Kind,
-    /// The counter after an increment or a spend, applied or not.
-    pub number: i64,
-    /// The value just before, if there was one and the write asked for it.
-    #[serde(with = "serde_bytes")]
-    pub old: Option<Vec<u8>>,
-}
-
-impl Outcome {
-    /// The expiry time that a [`Write::Inspect`] found.
-    pub fn inspected_expiry(&self) -> Option<UnixMillis> {
-        (self.number != 0).then_some(UnixMillis(self.number.cast_unsigned()))
-    }
-
-    /// All that a [`Write::Inspect`] found, if the key exists.
-    pub fn inspected(&self) -> Option<Content<'_>> {
-        Some(Content {
-            kind: self.kind,
-            value: self.old.as_ref()?,
-            expires: self.inspected_expiry(),
-        })
-    }
-
-    /// The result of each step of a [`Write::Atomic`]. They are encoded in `old`, which keeps the
-    /// outcome of every other write small.
-    pub fn steps(&self) -> impl Iterator<Item = Result<Self, Error>> {
-        self.parts()
-    }
-
-    /// A number for each field of a [`Write::SpendFieldsOnce`] or a [`Write::ExpireFields`].
-    pub fn numbers(&self) -> impl Iterator<Item = i64> {
-        self.parts()
-    }
-
-    #[doc(hidden)]
-    pub fn push_number(&mut self, number: i64) {
-        crate::encoding::append(&number, self.old.get_or_insert_default());
-    }
-
-    fn parts<T: DeserializeOwned>(&self) -> impl Iterator<Item = T> {
-        let mut rest = self.old.as_deref().unwrap_or_default();
-        std::iter::from_fn(move || {
-            let result;
-            (result, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(result)
-        })
-    }
-
-    /// Adds the result of the next step to the outcome of a list.
-    #[doc(hidden)]
-    pub fn push_step(&mut self, result: &Result<Self, Error>) {
-        self.applied |= result.as_ref().is_ok_and(|outcome| outcome.applied);
-        crate::encoding::append(result, self.old.get_or_insert_default());
-    }
-}
-
-/// Why a request has no answer. Only after [`Error::Unknown`] can anything have changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    #[error("the request was not served in time and will never be applied; try again")]
-    TryAgain,
-    #[error(
-        "the write's outcome could not be learnt in time; it has taken effect once or never will, and a read now tells which"
-    )]
-    Unknown,
-    #[error("the pool is full; nothing was changed")]
-    OutOfMemory,
-    #[error("both replicas of this data are gone")]
-    DataLoss,
-    #[error("value is not an integer or out of range")]
-    NotAnInteger,
-    #[error("increment or decrement would overflow")]
-    Overflow,
-    #[error("a key is at most 4 KiB")]
-    KeyTooLong,
-    #[error("a value is at most 1 MiB")]
-    ValueTooLong,
-    #[error("a request has at most 10,000 keys")]
-    TooManyKeys,
-    #[error("the key holds the wrong kind of value for this operation")]
-    WrongType,
-    #[error("hash value is not an integer")]
-    FieldNotAnInteger,
-    #[error("value is not a valid float")]
-    NotAFloat,
-    #[error("increment would produce NaN or Infinity")]
-    NotFinite,
-    #[error("an id is at most 64 bytes")]
-    IdTooLong,
-    #[error("no more ids can be remembered just now; nothing was changed, so try again")]
-    TooManyIds,
-    #[error(
-        "an atomic list has at most 10,000 steps, which carry at most 1.25 MiB and return at most as much"
-    )]
-    ListTooLong,
-    #[error("an atomic list cannot hold another")]
-    NestedList,
-    #[error(
-        "this id was used on this key for another kind of command, so nothing was changed; give a refund or any other new command an id of its own"
-    )]
-    IdReused,
-    #[error("hash value is not a float")]
-    FieldNotAFloat,
-    #[error("value is NaN or Infinity")]
-    InfiniteAmount,
-}
-
 /// Reads a counter: a decimal `i64` in its one shortest spelling.
 #[inline]
 pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
@@ -523,6 +355,10 @@ pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
         })
     };
     match bytes {
+        // So few digits cannot overflow.
+        [b'1'..=b'9', ..] if bytes.len() <= 18 => bytes.iter().try_fold(0, |sum, digit| {
+            digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'))
+        }),
         [b'0'] | [b'1'..=b'9', ..] => negated(bytes)?.checked_neg(),
         [b'-', b'1'..=b'9', ..] => negated(&bytes[1..]),
         _ => None,
@@ -532,6 +368,7 @@ pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MAX_ID;
 
     #[test]
     fn what_every_request_carries_stays_small() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hotshard_format::feed::{Page, Position, Selection};
+use hotshard_format::ids::MapVersion;
 use hotshard_format::time::UnixMillis;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub struct Block {
     pub time: UnixMillis,
     /// Changes may be missing before it.
     pub follows_gap: bool,
+    /// The version since which the feed has had no gap.
+    pub since: MapVersion,
     pub pages: Vec<Page>,
 }
 

@@ -18,6 +18,6 @@ mod values;
 pub use feed::Retention;
 pub use hotshard_format::feed::Selection;
 pub use run::{Ledger, Watch};
-pub use saved::Saved;
+pub use saved::{End, Id, Ids, Saved};
 pub use tail::Tail;
 pub use values::{Present, Value};

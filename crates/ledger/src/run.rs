@@ -199,7 +199,13 @@ impl Parts<'_> {
         let State { folded, scans, .. } = *self.shared.state.lock();
         writer.head.scans = writer.head.scans.max(scans);
         writer.commit(
-            Block { cluster, time: clock::now().wall, follows_gap, pages },
+            Block {
+                cluster,
+                time: clock::now().wall,
+                follows_gap,
+                since: since.unwrap_or_default(),
+                pages,
+            },
             self.retention,
             folded,
         )?;

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::feed::{Block, Reader, Writer};
 use crate::scan::Need;
 use crate::values::{Stamp, Values};
-use crate::{Present, Retention, Saved, Selection, Tail};
+use crate::{Ids, Present, Retention, Saved, Selection, Tail};
 
 const CLUSTER: u64 = 7;
 const ALL: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -47,7 +47,7 @@ fn spend(second: u64, key: &[u8], left: Option<i64>) -> Block {
         value.as_ref().map(|value| Content { value: value.as_bytes(), ..Content::default() });
     let (time, groups) = (UnixMillis(1000 * second), notes.into_group(key, left, usize::MAX));
     let pages = vec![Page { version: MapVersion(second), time, groups }];
-    Block { cluster: CLUSTER, time, follows_gap: false, pages }
+    Block { cluster: CLUSTER, time, follows_gap: false, since: MapVersion(0), pages }
 }
 
 struct Folder {
@@ -86,7 +86,7 @@ fn saved(folder: &Path, present: Present) -> Result<BTreeMap<String, (Option<Str
     let (mut all, text) = (BTreeMap::new(), |bytes: &[u8]| bytes.escape_ascii().to_string());
     Saved::open(folder)?.each(present, Duration::from_secs(60), |key, value, ids| {
         let value = value.map(|value| value.map(|it| text(&it.bytes)).unwrap_or_default());
-        all.insert(text(key), (value, Seen::all_in(&ids).len()));
+        all.insert(text(key), (value, ids.all.len()));
         Ok(())
     })?;
     Ok(all)
@@ -140,6 +140,40 @@ fn only_what_the_cluster_may_have_lost_is_restored_with_its_last_ids() {
     let after_loss = saved(folder.dir.path(), present(CLUSTER, 500)).unwrap();
     assert_eq!(after_loss, expected([("a", Some("8"), 1), ("b", None, 1)]));
     assert_eq!(saved(folder.dir.path(), present(CLUSTER, 0)).unwrap(), expected([]));
+}
+
+#[test]
+fn ids_are_whole_up_to_the_first_gap_in_their_span() {
+    for (gap, left) in [(0, Some(6)), (1, Some(6)), (100, None), (110, Some(8)), (120, Some(7))] {
+        let (mut folder, mut whole_to) = (Folder::new(), None);
+        for (second, left) in [(1, 9), (100, 8), (110, 7), (120, 6)] {
+            folder
+                .add(Block { follows_gap: second == gap, ..spend(second, b"a", Some(left)) }, ALL);
+        }
+        let saved = Saved::open(folder.dir.path()).unwrap();
+        let note = |_: &[u8], _, ids: Ids| {
+            whole_to = ids.whole_to.map(|id| Seen::all_in(&id)[0].reply_to(IdUse::Spend).unwrap());
+            Ok(())
+        };
+        saved.each(present(8, 0), Duration::from_secs(60), note).unwrap();
+        assert_eq!(whole_to.map(|it| it.number), left, "with a gap before {gap}");
+    }
+}
+
+#[test]
+fn a_value_from_before_a_gap_is_doubtful_until_a_scan_has_found_it() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    folder.add(Block { follows_gap: true, since: MapVersion(5), ..spend(6, b"b", Some(9)) }, ALL);
+    folder.fold();
+    for doubtful in [1, 0] {
+        let saved = Saved::open(folder.dir.path()).unwrap();
+        let end = saved.each(present(8, 0), Duration::ZERO, |_, _, _| Ok(())).unwrap();
+        assert_eq!(end.doubtful, doubtful);
+        let found =
+            Entry { key: b"a".into(), kind: Kind::String, value: b"2".into(), expires: None };
+        folder.values.merge(vec![found], stamp(5), (stamp(5), UnixMillis(0))).unwrap();
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! `values.db`: what each key held once the blocks up to some number were folded in.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
 use hotshard_client::{Entry, Kind, UnixMillis};
 use hotshard_control::{Era, Status};
 use hotshard_format::feed::{Group, Held};
@@ -56,12 +56,28 @@ pub struct Value {
     pub expires: Option<UnixMillis>,
 }
 
+impl Value {
+    /// It reuses the memory of the `old` one, since a busy key changes many times in one fold.
+    fn over(old: Option<Self>, Held { kind, value, expires }: Held<'_>) -> Self {
+        let mut bytes = old.map(|old| old.bytes).unwrap_or_default();
+        value.clone_into(&mut bytes);
+        Self { kind, bytes, expires }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
     pub stamp: Stamp,
     pub time: UnixMillis,
     /// `None` if the key was deleted.
     pub value: Option<Value>,
+}
+
+impl Row {
+    /// About what it takes in a hash table.
+    fn room(&self) -> usize {
+        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -108,7 +124,8 @@ impl Values {
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
     pub fn unfolded(&self, feed: &Reader, most: usize) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
-        let (mut rows, mut bytes, mut next) = (HashMap::<Vec<u8>, Row>::new(), 0, self.head.folded);
+        let (mut rows, mut bytes, mut next) =
+            (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
         let end = feed.head()?.blocks.end;
         while next < end && bytes < most {
             let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
@@ -116,21 +133,19 @@ impl Values {
             for page in &block.pages {
                 let stamp = Stamp { cluster: block.cluster, version: page.version };
                 for (group, _) in Group::all_in(&page.groups).filter(|(it, _)| it.is_decisive()) {
-                    let value = group.left.map(|Held { kind, value, expires }| Value {
-                        kind,
-                        bytes: value.into(),
-                        expires,
-                    });
-                    let row = Row { stamp, time: page.time, value };
-                    let size = |row: &Row| {
-                        2 * size_of::<Row>()
-                            + group.key.len()
-                            + row.value.as_ref().map_or(0, |it| it.bytes.len())
-                    };
-                    bytes += size(&row);
                     match rows.get_mut(group.key) {
-                        Some(old) => bytes -= size(&std::mem::replace(old, row)),
-                        None => drop(rows.insert(group.key.into(), row)),
+                        Some(row) => {
+                            bytes -= row.room();
+                            (row.stamp, row.time) = (stamp, page.time);
+                            row.value = group.left.map(|held| Value::over(row.value.take(), held));
+                            bytes += row.room();
+                        }
+                        None => {
+                            let value = group.left.map(|held| Value::over(None, held));
+                            let row = Row { stamp, time: page.time, value };
+                            bytes += group.key.len() + row.room();
+                            rows.insert(group.key.into(), row);
+                        }
                     }
                 }
             }

@@ -14,7 +14,7 @@ use rustix::net::{SendFlags, send};
 
 use crate::buffers::MAX_IDLE_CAPACITY;
 use crate::inbox::Inbox;
-use crate::{Ready, Secret, start_handshake};
+use crate::{Ready, Secret, start_handshake, unpaced_socket};
 
 /// Why a connection is over.
 #[derive(Debug, thiserror::Error)]
@@ -59,10 +59,15 @@ pub struct Connection {
 impl Connection {
     /// Starts to connect to `address`.
     pub fn dial(address: SocketAddr, local: Identity, secret: Option<&Secret>) -> io::Result<Self> {
-        Self::start(TcpStream::connect(address)?, Side::Dialer, local, secret)
+        let socket = unpaced_socket(address)?;
+        socket.set_nonblocking(true)?;
+        match socket.connect(&address.into()) {
+            Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+            _ => Self::start(TcpStream::from_std(socket.into()), Side::Dialer, local, secret),
+        }
     }
 
-    /// Takes over a stream from a listener.
+    /// Takes over a stream from a listener that [`listen`](crate::listen()) made.
     pub fn accept(stream: TcpStream, local: Identity, secret: Option<&Secret>) -> io::Result<Self> {
         Self::start(stream, Side::Acceptor, local, secret)
     }
@@ -74,9 +79,6 @@ impl Connection {
         secret: Option<&Secret>,
     ) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        // Where BBR is the default it would pace frames out, which only delays a short exchange.
-        // On a host that disallows Reno, the link works with the default.
-        _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         let mut hello = Vec::new();
         let handshake = start_handshake(side, local, secret, &mut hello);
         Ok(Self {

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use hotshard_wire::handshake::{LinkKeys, Side};
+use hotshard_wire::prefetch::prefetch_whole;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
@@ -89,6 +90,7 @@ impl<T: Copy> Datagrams<T> {
     pub fn send(&mut self, id: RouteId, body: &[u8]) {
         let Some(route) = self.routes.get_mut(&id) else { return };
         let Some(address) = route.address else { return };
+        prefetch_whole(&route.seal);
         route.sent += 1;
         let start = self.unsent.len();
         for part in [&id.0.to_le_bytes(), &route.sent.to_le_bytes(), body] {
@@ -139,7 +141,7 @@ impl<T: Copy> Datagrams<T> {
             };
             let head = u128::from_le_bytes(*head);
             let (id, counter) = (RouteId(head as u64), (head >> 64) as u64);
-            if let Some(route) = self.routes.get_mut(&id)
+            if let Some(route) = self.routes.get_mut(&id).inspect(|it| prefetch_whole(&it.open))
                 && let Ok(body) = route.open.open_in_place(nonce(counter), Aad::empty(), sealed)
             {
                 // A recorded datagram that is sent again from elsewhere must not draw the route there.

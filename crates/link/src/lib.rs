@@ -16,6 +16,7 @@ mod reach;
 mod secret;
 mod slice;
 mod spin;
+mod unpaced;
 
 pub use connection::{Connection, Input, LinkError};
 #[cfg(feature = "datagrams")]
@@ -29,3 +30,4 @@ pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
+pub use unpaced::unpaced_socket;

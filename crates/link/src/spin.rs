@@ -2,8 +2,8 @@
 
 use crate::clock::boot_nanos;
 
-/// How long to keep looking after the last work. Waking a sleeper takes about a third of this.
-const WINDOW_NANOS: u64 = 150_000;
+/// How long to keep looking after the last work. A caller that waits for each write comes back to one process within this.
+const WINDOW_NANOS: u64 = 400_000;
 /// Work that comes further apart than this is heartbeats, and not worth spinning for.
 const DENSE_NANOS: u64 = 1_000_000;
 /// A yield that takes longer than this gave the core to another thread.

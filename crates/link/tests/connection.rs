@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_link::clock::boot_nanos;
-use hotshard_link::{Connection, Input, LinkError, Poller, Secret, listen};
+use hotshard_link::{Connection, Input, LinkError, Poller, Secret, listen, unpaced_socket};
 use hotshard_wire::{Identity, Role, frame, handshake};
 use mio::Token;
 
@@ -170,6 +170,18 @@ fn disallow_congestion_controls() {
         std::env::consts::ARCH.try_into().unwrap(),
     );
     seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+}
+
+#[test]
+fn both_ends_have_reno_from_the_start() {
+    let listener = listen(([127, 0, 0, 1], 0).into(), None).unwrap();
+    listener.set_nonblocking(false).unwrap();
+    let address = listener.local_addr().unwrap();
+    let dialer = unpaced_socket(address).unwrap();
+    dialer.connect(&address.into()).unwrap();
+    for end in [listener.accept().unwrap().0, dialer.into()] {
+        assert_eq!(rustix::net::sockopt::tcp_congestion(end).unwrap(), "reno");
+    }
 }
 
 #[test]

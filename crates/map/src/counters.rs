@@ -73,6 +73,10 @@ counters! {
     expirations,
     /// Lost records that were deleted after an operator had accepted the loss
     forfeits,
+    /// New ids that were stored
+    ids_taken,
+    /// Seconds for which those are to be remembered, summed over them
+    id_seconds,
     /// Writes that were not applied because their key had seen their id
     ids_repeated,
     /// Writes that were refused because no more ids could be remembered

@@ -1,4 +1,4 @@
-//! Deltas as they are kept and sent: encoded once, and shared by every message that carries them.
+//! Deltas and whole maps as they are kept and sent: encoded once, and shared by every message that carries them.
 
 use std::ops::Deref;
 
@@ -7,7 +7,7 @@ use hotshard_format::encoding;
 use hotshard_format::ids::MapVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::Delta;
+use crate::{Delta, Map};
 
 /// A [`Delta`] with its changes encoded. Cloning it copies nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,26 @@ impl Packed {
 
     fn unpack(self) -> Option<Delta> {
         Some(Delta { version: self.version, changes: postcard::from_bytes(&self.changes).ok()? })
+    }
+}
+
+/// A [`Map`], encoded. Cloning it copies nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedMap {
+    pub version: MapVersion,
+    rows: Bytes,
+}
+
+impl PackedMap {
+    pub fn new(map: &Map) -> Self {
+        let mut rows = Vec::new();
+        encoding::append(map, &mut rows);
+        Self { version: map.version, rows: rows.into() }
+    }
+
+    /// `None` if it is malformed.
+    pub fn unpack(&self) -> Option<Map> {
+        postcard::from_bytes(&self.rows).ok().filter(|map: &Map| map.version == self.version)
     }
 }
 

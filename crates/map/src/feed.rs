@@ -20,6 +20,8 @@ pub struct Feed {
     pub retained: BTreeMap<SegmentId, Segment>,
     /// The keys that have been given their ids back since the last loss, including those that had none.
     pub restored: Vec<Selection>,
+    /// The prefixes that ledgers followed when a loss was accepted, until all their keys are restored.
+    pub unrestored: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +74,7 @@ pub enum FeedChange {
     Item(Topic, Option<Item>),
     Retained(SegmentId, Option<Segment>),
     Restored(Vec<Selection>),
+    Unrestored(Vec<Vec<u8>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +93,16 @@ impl Feed {
         !self.ledgers.is_empty() && self.prefixes().any(|prefix| key.starts_with(prefix))
     }
 
+    /// Whether a ledger may have a value for the key that the cluster has lost.
+    #[inline]
+    pub fn awaits_restore(&self, key: &[u8]) -> bool {
+        self.unrestored.iter().any(|prefix| key.starts_with(prefix)) && !self.has_restored(key)
+    }
+
+    pub fn has_restored(&self, key: &[u8]) -> bool {
+        self.restored.iter().any(|keys| keys.has(key))
+    }
+
     pub fn prefixes(&self) -> impl Iterator<Item = &Vec<u8>> {
         self.ledgers.values().flat_map(|ledger| &ledger.prefixes)
     }
@@ -106,6 +119,7 @@ impl Feed {
             FeedChange::Item(topic, row) => set(&mut self.items, topic, row),
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
             FeedChange::Restored(all) => self.restored = all,
+            FeedChange::Unrestored(all) => self.unrestored = all,
         }
     }
 }

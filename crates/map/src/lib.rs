@@ -22,7 +22,7 @@ pub use bequest::{Bequest, BequestKind};
 pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
 pub use counters::Counters;
-pub use deltas::{Deltas, Packed};
+pub use deltas::{Deltas, Packed, PackedMap};
 pub use feed::{Border, Feed, FeedChange, FeedProposal, Item, Ledger, Topic};
 pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};

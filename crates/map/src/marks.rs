@@ -3,13 +3,13 @@
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bequest, Map};
+use crate::{Bequest, Map, Shard};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
     /// Pool format 3 set it on the tables that it took over. The upgrade to format 4 clears it.
     Unchecked(ShardId),
-    /// A slot is damaged beyond repair in all of the shard's tables.
+    /// A slot is damaged beyond repair in all of the shard's tables, or nothing can say which former table has it right.
     LostSlots(ShardId),
     /// A record in the segment has no good replica.
     LostRecords(SegmentId),
@@ -30,6 +30,10 @@ pub enum Mark {
     /// A copier could not show that it had all of the segment. Only stewards know which of its records
     /// matter, so it is repaired by cleaning.
     Flawed(SegmentId),
+    /// Former tables are left and no segment has ever been cleaned, so the logs have every change of their slots.
+    Uncleaned,
+    /// The shard's former table on this server has shown damage. It lasts as long as [`Self::LostSlots`].
+    Blamed(ShardId, ServerId),
 }
 
 /// Where damage lies.
@@ -55,6 +59,14 @@ impl Map {
     pub fn unwritten_shards(&self) -> impl Iterator<Item = ShardId> {
         let from = self.marks.range(Mark::Unwritten(ShardId(0))..);
         from.map_while(|mark| if let Mark::Unwritten(id) = *mark { Some(id) } else { None })
+    }
+
+    /// Who tells a cleaning round that the shard is clean. A footerless log may wait long for a server, so
+    /// its recoverer stands in for the steward.
+    pub fn cleaner_of(&self, shard: &Shard) -> Incarnation {
+        let steward = shard.placement.steward;
+        let recoverer = self.recoveries.get(&steward).and_then(|row| row.recoverer);
+        recoverer.filter(|_| self.is_marked(Mark::Footerless(steward))).unwrap_or(steward)
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

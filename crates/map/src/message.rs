@@ -7,7 +7,7 @@ use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, 
 use hotshard_format::time::{Moment, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use crate::{Applicant, Counters, Deltas, Map, Placement, Proposal};
+use crate::{Applicant, Counters, Deltas, PackedMap, Placement, Proposal};
 
 /// A link between two members carries a frame each way at least this often.
 pub const PING: Duration = Duration::from_millis(200);
@@ -72,6 +72,8 @@ pub struct Reach {
     pub links: Vec<PoolLink>,
     /// What `stall` is in most tenths of a second. Its round trips include as much of its own making.
     pub usual_stall: Duration,
+    /// The members that it reaches only through a third.
+    pub relayed_peers: Vec<Incarnation>,
 }
 
 /// How a member's link to a memory server has lately done.
@@ -91,7 +93,7 @@ pub enum ToNode {
     /// Consecutive versions. A node skips those that it has, and ignores those after a gap.
     Deltas(Deltas),
     /// The whole map, for a node that is too far behind for deltas.
-    Map(Box<Map>),
+    Map(PackedMap),
     Advice(Vec<Advice>),
     /// An operator has accepted that the tables of these shards, in these epochs, are lost. Their
     /// steward rebuilds them from whatever it has in memory.
@@ -141,6 +143,12 @@ pub struct Advice {
     pub placement: Placement,
 }
 
+/// A reader notes about this many of its lookups for each [report](Report::direct), so that a shard with a large share of
+/// them stands out from chance at any rate.
+const HEAT_SAMPLES: u64 = 128;
+/// It notes at least one in this many.
+const LONGEST_STRIDE: u32 = 31;
+
 /// What a node saw since its last report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -152,7 +160,7 @@ pub struct Report {
     pub wait_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
-    /// About how many lookups it made in each shard's tables, which no steward saw.
+    /// About how many lookups it made in each shard's tables, which no steward saw. Those that ran out of time count too.
     pub direct: Vec<(ShardId, u32)>,
     pub hot_keys: Vec<HotKey>,
     /// Totals since the process started.
@@ -163,6 +171,19 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
+}
+
+impl Report {
+    /// A reader with this many lookups to a report notes one in so many, and counts it as so many.
+    pub fn stride_for(lookups: u64) -> u32 {
+        (lookups / HEAT_SAMPLES).clamp(1, LONGEST_STRIDE.into()) as u32
+    }
+
+    /// An upper bound on the stride behind `direct`, whose counts are multiples of it.
+    pub fn stride(&self) -> u32 {
+        let counts = self.direct.iter().map(|(_, count)| *count).filter(|count| *count > 0);
+        counts.fold(LONGEST_STRIDE, u32::min)
+    }
 }
 
 /// A shard that would lose its index with its steward. Either that has it all in memory and no table is on
@@ -206,4 +227,11 @@ pub struct Survey {
     pub live: Vec<(SegmentId, u32)>,
     /// As in [`ToCoordinator::Grown`]. The walk has seen that growth, which would count twice if it were told later.
     pub grown: i64,
+}
+
+impl Survey {
+    /// The most segments in one message.
+    pub const PART: usize = 4096;
+    /// The most that all stewards name in a second, which takes about a third of a coordinator's thread.
+    pub const RATE: u64 = 12_000_000;
 }

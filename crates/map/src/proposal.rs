@@ -236,4 +236,21 @@ pub enum Proposal {
         border: crate::Border,
     },
     Feed(crate::FeedProposal),
+    /// An [`Self::Allocate`] of one segment that the member does not need yet.
+    AllocateAhead {
+        ordinal: u64,
+    },
+    /// A [`Self::Cleaned`] that holds only for these victims, so all others leave the round. Both lists are
+    /// sorted. The leader keeps it back unless it wants the round to end early.
+    Emptied {
+        round: MapVersion,
+        shards: Vec<ShardId>,
+        victims: Vec<SegmentId>,
+    },
+    /// From the steward: sets a [mark](crate::Mark::Blamed), if the epoch matches and the shard has lost slots.
+    Blame {
+        shard: ShardId,
+        epoch: Epoch,
+        server: ServerId,
+    },
 }

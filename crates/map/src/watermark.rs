@@ -89,8 +89,14 @@ impl Watermarks {
     /// that of the map by which the lookup is judged.
     #[inline]
     pub fn settles(&self, shard: &Shard, version: u64) -> bool {
-        version <= shard.start
-            || self.0.get(&shard.placement.steward).is_some_and(|mark| version <= *mark)
+        self.settles_for(shard.placement.steward, shard.start, version)
+    }
+
+    /// The same, for a shard with this steward and start.
+    #[inline]
+    pub fn settles_for(&self, steward: Incarnation, start: u64, version: u64) -> bool {
+        version <= start
+            || self.0.get(&steward).is_some_and(|mark| version <= *mark)
             || !upheld(Rule::OnlySettled)
             || !upheld(Rule::OwnWatermark) && self.0.values().any(|mark| version <= *mark)
     }

@@ -21,9 +21,21 @@ pub struct Histogram {
 impl Histogram {
     #[inline]
     pub fn record(&self, time: Duration) {
-        let micros = (time.as_nanos() as u64).div_ceil(1000);
-        self.buckets[BOUNDS_MICROS.partition_point(|&bound| bound < micros)].fetch_add(1, Relaxed);
-        self.sum_micros.fetch_add(micros, Relaxed);
+        self.record_all(std::iter::once(time));
+    }
+
+    /// As [`record`](Self::record) for each, with one write to each bucket in all.
+    #[inline]
+    pub fn record_all(&self, times: impl Iterator<Item = Duration>) {
+        let (mut counts, mut sum) = ([0; BOUNDS_MICROS.len() + 1], 0u64);
+        for time in times {
+            let micros = (time.as_nanos() as u64).div_ceil(1000);
+            counts[BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
+            sum = sum.wrapping_add(micros);
+        }
+        let all = self.buckets.iter().zip(counts).chain([(&self.sum_micros, sum)]);
+        all.filter(|(_, more)| *more > 0)
+            .for_each(|(total, more)| _ = total.fetch_add(more, Relaxed));
     }
 
     /// The sum in seconds, and each bucket's bound in seconds with its own count.

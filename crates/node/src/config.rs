@@ -70,7 +70,14 @@ pub struct Tuning {
     pub gather: Duration,
     /// For the nodes of a dump or a load, which hold no shards. If such a node cannot reach a steward
     /// or a memory server, it is the one to do without.
+    // It keeps such a node's bad link from evicting a steward. It is off because a bidder must not be the one to go
+    // without. See journal/bugs/overload/dump-evicts-stewards.md.
     pub guest: bool,
+    /// For the nodes of a load: about how many distinct keys it stores, or zero if that is not known. While
+    /// nobody else uses the cluster, tables then grow for them in fewer steps and at full speed.
+    // It is off because only a checked load knows its keys, and `hotshard load` sets it.
+    // See journal/design/tables/loads-that-announce-their-size.md.
+    pub loading: Option<u64>,
 }
 
 impl Tuning {

@@ -53,6 +53,11 @@ pub enum Job {
         cursor: u64,
         count: u32,
     },
+    /// A scan whose entries may lack their values, so that it need not read long ones.
+    ScanKeys {
+        cursor: u64,
+        count: u32,
+    },
     /// Counts the keys, with expired ones that are not yet deleted.
     Count,
 }
@@ -93,7 +98,7 @@ impl Job {
     }
 }
 
-/// The end of the [`Job`] of the same name. A bulk write ends as any other write.
+/// The end of the [`Job`] of the same name. A bulk write ends as any other write, and a scan of keys as any scan.
 #[derive(Debug)]
 pub enum Done {
     Lookups(Lookups),

@@ -1,68 +1,90 @@
 //! Starts to load what the next keys' steps will need. A round trip lies between two steps of a key, and by
 //! then little of that is still in the processor's caches.
+//!
+//! Each pass follows one pointer further than the last, for all keys, so that their misses overlap.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
-use hotshard_format::Fingerprint;
-use hotshard_map::Map;
-use hotshard_wire::prefetch::{prefetch, prefetch_whole};
-use slab::Slab;
+use hotshard_wire::prefetch::{claim, prefetch, prefetch_span, prefetch_start, prefetch_whole};
 
-use crate::Copies;
-use crate::batch::Batch;
-use crate::parcels::Want;
+use crate::atlas::Atlas;
+use crate::batch::{Batch, Batches, Key};
+use crate::lookup::Means;
+use crate::parcels::{Step, Want};
+use crate::waiting::Waiter;
 
-/// The results whose loads overlap.
-pub const STRIDE: usize = 16;
+/// The keys whose loads overlap. A processor drops part of a longer burst of hints, unless loads come between them.
+pub const STRIDE: usize = 32;
+/// The same where they do, and for batches.
+pub const RESULTS: usize = 128;
+pub const BATCHES: usize = 16;
 
+/// For the first batches of a line, and the places that they will get.
+#[inline(never)]
+pub fn waiters(line: &VecDeque<Waiter>, Batches { all, free }: &Batches) {
+    let count = line.len().min(BATCHES);
+    let places = || free.iter().rev().take(count).map(|&place| &all[place as usize]);
+    line.range(..count).for_each(|it| it.lookups.prefetch_head());
+    places().for_each(prefetch_whole);
+    line.range(..count).for_each(|it| it.lookups.claim());
+    places().for_each(|batch| claim(batch.claims.as_ptr(), 1));
+}
+
+/// For those of the batches in these places that can be judged.
 #[inline]
-fn shard(map: &Map, of: Fingerprint) {
-    let row = &map.shards[of.shard().index()];
-    prefetch_whole(&row.tables);
-    prefetch(&row.placement);
-    prefetch(&row.start);
+pub fn verdicts(batches: &[Batch], means: &Means, places: &[u32]) {
+    let all = places.iter().map(|&place| &batches[place as usize]);
+    for batch in all.filter(|batch| batch.is_decided(&means.circles)) {
+        prefetch_whole(batch);
+        prefetch_span(batch.claims.as_ptr().cast(), size_of_val(&batch.claims[..]).min(1024));
+        batch.lookups.iter().for_each(|lookups| lookups.prefetch_head());
+    }
 }
 
 /// For keys that are about to begin.
-#[inline]
-pub fn keys(map: &Map, copies: &Copies, batch: &mut Batch, parts: Range<usize>) {
-    let Some(lookups) = &mut batch.lookups else { return };
-    for part in parts.clone() {
-        let of = lookups.fingerprint(part, &map.settings);
-        shard(map, of);
-        copies.prefetch_set(of);
+#[inline(never)]
+pub fn keys(atlas: &Atlas, means: &Means, keys: &[Key]) {
+    for key in keys {
+        prefetch(atlas.row(key.of));
+        means.copies.prefetch_set(key.of);
+        means.spills.prefetch(key.of);
     }
-    parts.for_each(|part| copies.prefetch_copy(lookups.fingerprint(part, &map.settings)));
+    keys.iter().for_each(|key| means.copies.prefetch_likely(key.of));
 }
 
-/// For results that are two strides away.
-#[inline]
-pub fn later(batches: &Slab<Batch>, wants: &[(Want, u32)]) {
-    for key in wants.iter().filter_map(|(want, _)| want.key()) {
-        let (batch, part) = (&batches[key.batch as usize], usize::from(key.part));
-        prefetch(&batch.claims[part]);
-        batch.lookups.iter().for_each(|lookups| lookups.prefetch_item(part));
-    }
-}
-
-/// For those of the next stride.
-#[inline]
-pub fn next(map: &Map, copies: &Copies, batches: &mut Slab<Batch>, wants: &[(Want, u32)]) {
-    for &(want, length) in wants {
-        let Some(key) = want.key() else { continue };
-        let Some(lookups) = &mut batches[key.batch as usize].lookups else { continue };
-        let of = lookups.fingerprint(key.part.into(), &map.settings);
-        match want {
-            Want::Record(..) => {
-                lookups.prefetch_key(key.part.into());
-                lookups.expect(length);
-            }
-            Want::Cell(..) | Want::Silence(_) => {
-                shard(map, of);
-                copies.prefetch_copy(of);
-                lookups.prefetch_key(key.part.into());
-            }
-            _ => shard(map, of),
+/// For results that are about to be taken in.
+#[inline(never)]
+pub fn results(atlas: &Atlas, means: &Means, batches: &[Batch], wants: &[Want]) {
+    prefetch_span(wants.as_ptr().cast(), size_of_val(wants));
+    let mut last = usize::MAX;
+    let of_keys = || wants.iter().filter(|want| want.key != Key::NONE);
+    for &Want { key, ref step, .. } in of_keys() {
+        (!matches!(step, Step::Record(_))).then(|| prefetch(atlas.row(key.of)));
+        key.way().inspect(|_| means.copies.prefetch_set(key.of));
+        let batch = &batches[key.batch()];
+        prefetch(&batch.claims[key.part()]);
+        if std::mem::replace(&mut last, key.batch()) != key.batch() {
+            prefetch_whole(batch);
+            batch.lookups.iter().for_each(|lookups| lookups.prefetch_head());
         }
     }
+    for &Want { key, .. } in wants.iter().filter(|want| may_end(want)) {
+        key.way().inspect(|&way| means.copies.prefetch_copy(key.of, way));
+        batches[key.batch()].lookups.iter().for_each(|lookups| lookups.prefetch_item(key.part()));
+    }
+}
+
+/// For the next few of those.
+#[inline(never)]
+pub fn answers(batches: &mut [Batch], wants: &[Want]) {
+    for &Want { key, ref step, length } in wants.iter().filter(|want| may_end(want)) {
+        let Some(lookups) = &mut batches[key.batch()].lookups else { continue };
+        prefetch_start(lookups.key(key.part()));
+        matches!(step, Step::Record(_)).then(|| lookups.expect(length));
+    }
+}
+
+#[inline(always)]
+fn may_end(want: &Want) -> bool {
+    matches!(want.step, Step::Record(_)) || want.key.way().is_some()
 }

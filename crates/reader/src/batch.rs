@@ -1,14 +1,18 @@
 //! A batch while the reader has it, and the verdict on its claims.
 
+use std::mem::take;
 use std::time::Duration;
 
+use hotshard_format::Fingerprint;
 use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::lease::Lease;
 use hotshard_format::record::Record;
 use hotshard_format::time::Moment;
 use hotshard_map::Map;
 
+use crate::atlas::Atlas;
 use crate::circles::{CheckNumber, Circles};
+use crate::waiting::Waiter;
 use crate::{Host, Lookups, Version};
 
 /// A batch waits only for watermarks for this long, and for this many readings of them. A steward that is later
@@ -18,11 +22,53 @@ const SETTLING: (Duration, u64) = (Duration::from_millis(5), 4);
 /// The same for its wait before it finds out whether those stewards are silent.
 const DOUBTING: (Duration, u64) = (Duration::from_micros(1500), 2);
 
-/// One key of one batch.
-#[derive(Clone, Copy, Debug)]
+/// A free place keeps memory for at most this many keys.
+const MOST_SPARE: usize = 256;
+
+/// One key of one batch, as its requests carry it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Key {
-    pub batch: u32,
-    pub part: u16,
+    pub of: Fingerprint,
+    /// From the lowest bit: the batch's place (32), the key's place in that (16), and its copy's way plus one.
+    places: u64,
+}
+
+impl Key {
+    /// For a request that serves all keys.
+    pub const NONE: Self = Self { of: Fingerprint(0), places: 0 };
+
+    #[inline(always)]
+    pub fn new(of: Fingerprint, batch: u32, part: usize) -> Self {
+        Self { of, places: u64::from(batch) | (part as u64) << 32 }
+    }
+
+    #[inline(always)]
+    pub fn batch(self) -> usize {
+        self.places as u32 as usize
+    }
+
+    #[inline(always)]
+    pub fn part(self) -> usize {
+        ((self.places >> 32) as u16).into()
+    }
+
+    /// Where in its set of [copies](crate::Copies) it had one when it began.
+    #[inline(always)]
+    pub fn way(self) -> Option<usize> {
+        ((self.places >> 48) as usize).checked_sub(1)
+    }
+
+    #[inline(always)]
+    pub fn with_way(self, way: Option<usize>) -> Self {
+        let way = way.map_or(0, |way| way as u64 + 1);
+        Self { places: (self.places % (1 << 48)) | way << 48, ..self }
+    }
+
+    /// Spreads a hot key's reads over both replicas.
+    #[inline(always)]
+    pub fn toss(self) -> u32 {
+        (self.batch() + self.part()) as u32
+    }
 }
 
 /// Where an answer came from.
@@ -37,68 +83,146 @@ pub(crate) enum Way {
 /// What must be so for a key's answer to count. The default always is.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Claim {
-    /// This reading of a circle, or a later one, has passed.
-    pub check: CheckNumber,
+    /// This reading of a circle, counted from the batch's `last_before`, or a later one has passed.
+    check: u32,
     /// Its shard's slots are settled up to this version, which is zero if they were when it was read.
     pub version: u64,
-    /// That of the slot which it was last led to.
-    pub of_slot: Version,
     /// An owner gave the slot, and is still a member. Only its tables get the tail of one that is evicted.
     pub is_told: bool,
     pub way: Way,
-    pub has_copy: bool,
     /// The key has begun anew, since its steward is silent.
     pub is_repeated: bool,
 }
 
+impl Claim {
+    pub fn is_made(&self) -> bool {
+        self.check > 0
+    }
+}
+
+/// What each step needs comes first.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct Batch {
-    pub ticket: u64,
-    pub deadline: Moment,
     /// `None` once it has left. Its place is kept until no parcel names it.
     pub lookups: Option<Lookups>,
-    /// How many of its keys have begun.
-    pub begun: usize,
-    /// The map, and the time that the host had missed, when the first did.
-    pub asked: MapVersion,
-    missed: Duration,
-    /// The oldest lease under which any did.
-    pub lease: Lease,
     /// By key.
     pub claims: Vec<Claim>,
-    /// The latest check of any claim.
-    pub check: CheckNumber,
+    /// The latest check of any claim, and the last that was decided when the first key began.
+    check: CheckNumber,
+    last_before: CheckNumber,
+    /// Its keys that wait for a step, and one more while any has not begun.
+    pub reads: u32,
+    /// The map when the first key began.
+    pub asked: MapVersion,
+    /// The oldest lease under which any did.
+    pub lease: Lease,
+    /// By key, that of the slot which it was last led to, if the caller wants them.
+    versions: Vec<Version>,
     /// While some claim is not known to be settled, a server that gave such a slot.
     pub fresh_on: Option<ServerId>,
-    /// Its keys that wait for a result, and one more while any has not begun.
-    pub reads: u32,
+    /// How many of its keys have begun.
+    pub begun: usize,
+    pub ticket: u64,
+    pub deadline: Moment,
+    /// The time that the host had missed when the first key began.
+    missed: Duration,
     /// When it began to wait only for watermarks, and the last check then.
     settling: Option<(Moment, CheckNumber)>,
     /// When it called the stewards whose watermarks it waits for.
     pub called: Option<Moment>,
 }
 
-impl Batch {
-    pub fn new(ticket: u64, deadline: Moment, lookups: Lookups, claims: Vec<Claim>) -> Self {
+/// The batches that have begun, by their places. A place keeps its memory for the next.
+#[derive(Default)]
+pub(crate) struct Batches {
+    pub all: Vec<Batch>,
+    /// The last is used first.
+    pub free: Vec<u32>,
+}
+
+impl Batches {
+    #[inline(always)]
+    pub fn insert(&mut self, Waiter { ticket, deadline, lookups, .. }: Waiter) -> u32 {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.all.push(Batch::default());
+            self.all.len() as u32 - 1
+        });
+        let batch = &mut self.all[place as usize];
+        let (mut claims, mut versions) = (take(&mut batch.claims), take(&mut batch.versions));
+        claims.resize(lookups.len(), Claim::default());
+        versions.resize(lookups.versions_kept(), Version::default());
         let (lookups, lease) = (Some(lookups), Lease { asked: Moment::NEVER });
-        Self { ticket, deadline, lookups, claims, lease, reads: 1, ..Self::default() }
+        *batch = Batch {
+            ticket,
+            deadline,
+            lookups,
+            claims,
+            versions,
+            lease,
+            reads: 1,
+            ..Batch::default()
+        };
+        place
     }
 
-    /// Gives the next keys that are to begin, up to `most`.
+    /// The batch has left, and no parcel names it.
     #[inline]
-    pub fn begin(&mut self, host: &impl Host, most: usize) -> std::ops::Range<usize> {
+    pub fn remove(&mut self, place: u32) {
+        let Batch { claims, versions, .. } = &mut self.all[place as usize];
+        claims.clear();
+        claims.shrink_to(MOST_SPARE);
+        versions.clear();
+        versions.shrink_to(MOST_SPARE);
+        self.free.push(place);
+    }
+}
+
+impl Batch {
+    /// Takes up to `most` more keys of the batch in this `place`, and adds the open ones to those that are about
+    /// to begin. Returns how many it took.
+    #[inline]
+    pub fn begin(
+        &mut self,
+        (host, circles): (&impl Host, &Circles),
+        (place, most): (u32, usize),
+        beginning: &mut Vec<Key>,
+    ) -> usize {
         if self.begun == 0 {
             (self.asked, self.missed) = (host.map().version, host.time_missed());
+            self.last_before = circles.decided;
         }
-        let end = self.begun + most.min(self.claims.len() - self.begun);
-        std::mem::replace(&mut self.begun, end)..end
+        let (first, count) = (self.begun, most.min(self.claims.len() - self.begun));
+        self.begun += count;
+        let Some(lookups) = &mut self.lookups else { return count };
+        for part in first..self.begun {
+            if lookups.is_open(part) {
+                let of = lookups.fingerprint(part, &host.map().settings);
+                beginning.push(Key::new(of, place, part));
+                self.reads += 1;
+            }
+        }
+        count
+    }
+
+    /// Makes a key's answer wait for this check.
+    #[inline(always)]
+    pub fn claim(&mut self, part: usize, check: CheckNumber) -> &mut Claim {
+        self.check = self.check.max(check);
+        let claim = &mut self.claims[part];
+        claim.check = (check.0.saturating_sub(self.last_before.0) as u32).max(1);
+        claim
+    }
+
+    #[inline(always)]
+    pub fn note_version(&mut self, key: Key, version: Version) {
+        self.versions.get_mut(key.part()).into_iter().for_each(|it| *it = version);
     }
 
     /// Answers a key from a record, unless that is another's or may have expired.
-    #[inline]
-    pub fn answer(&mut self, host: &impl Host, key: Key, record: Record<'_>) -> Option<()> {
-        self.for_answer(host, key, record)?
-            .set_content(key.part.into(), Ok(Some(record.content())));
+    #[inline(always)]
+    pub fn answer(&mut self, host: &impl Host, part: usize, record: Record<'_>) -> Option<()> {
+        self.for_answer(host, part, record)?.set_content(part, Ok(Some(record.content())));
         Some(())
     }
 
@@ -106,41 +230,51 @@ impl Batch {
     pub fn answer_length(
         &mut self,
         host: &impl Host,
-        key: Key,
+        part: usize,
         start: Record<'_>,
         length: usize,
     ) -> Option<()> {
-        self.lookups.as_ref().filter(|lookups| lookups.is_for_length(key.part.into()))?;
-        self.for_answer(host, key, start)?.set_length(key.part.into(), start.content(), length);
+        self.lookups.as_ref().filter(|lookups| lookups.is_for_length(part))?;
+        self.for_answer(host, part, start)?.set_length(part, start.content(), length);
         Some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn for_answer(
         &mut self,
         host: &impl Host,
-        key: Key,
+        part: usize,
         record: Record<'_>,
     ) -> Option<&mut Lookups> {
-        let (lookups, part) = (self.lookups.as_mut()?, key.part.into());
+        let lookups = self.lookups.as_mut()?;
         (record.key == lookups.key(part) && !is_doubted(host, record)).then_some(())?;
-        lookups.set_version(part, self.claims[part].of_slot);
+        self.versions.get(part).inspect(|it| lookups.set_version(part, **it));
         Some(lookups)
     }
 
+    #[inline]
+    pub fn is_decided(&self, circles: &Circles) -> bool {
+        self.check <= circles.decided
+    }
+
     /// Whether a batch that has all its results must wait for more readings of a circle.
-    pub fn waits(&mut self, map: &Map, circles: &mut Circles, now: Moment) -> bool {
-        let Some(lookups) = &mut self.lookups else { return false };
-        if self.check > circles.decided {
-            return true;
+    pub fn waits(
+        &mut self,
+        (map, atlas): (&Map, &Atlas),
+        circles: &mut Circles,
+        now: Moment,
+    ) -> bool {
+        if !self.is_decided(circles) {
+            return self.lookups.is_some();
         }
+        let Some(lookups) = &mut self.lookups else { return false };
         let Some(server) = self.fresh_on.filter(|_| self.check <= circles.passed) else {
             return false;
         };
         let mut doubted = self.claims.iter().enumerate().filter(|(_, claim)| claim.version > 0);
         let is_fresh = doubted.any(|(part, claim)| {
-            let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
-            !lookups.is_open(part) && !circles.watermarks.settles(shard, claim.version)
+            let row = atlas.row(lookups.fingerprint(part, &map.settings));
+            !lookups.is_open(part) && !circles.settles(row, claim.version)
         });
         let (since, check) = *self.settling.get_or_insert((now, circles.decided));
         self.fresh_on = is_fresh.then_some(server);
@@ -179,12 +313,12 @@ impl Batch {
         for (part, claim) in self.claims.iter().enumerate() {
             let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
             let holds = is_timely
-                && claim.check <= circles.passed
+                && self.last_before.0 + u64::from(claim.check) <= circles.passed.0
                 && shard.is_same_since(self.asked)
                 && (!claim.is_told || map.members.contains_key(&shard.placement.steward))
                 && !(circles.doubts_tails && map.is_replaying(shard.placement.steward))
                 && circles.watermarks.settles(shard, claim.version);
-            if !holds && claim.check != CheckNumber::default() {
+            if !holds && claim.is_made() {
                 lookups.take_back(part);
             }
         }
@@ -193,7 +327,7 @@ impl Batch {
 }
 
 /// Most records never expire, and need no time worked out.
-#[inline]
+#[inline(always)]
 fn is_doubted(host: &impl Host, record: Record<'_>) -> bool {
     record.first_expiry().is_some_and(|at| host.doubted_from().has_reached(at))
 }

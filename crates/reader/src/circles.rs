@@ -6,7 +6,9 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Circle, FloorCheck, Watermarks};
 use hotshard_wire::region;
 
-use crate::parcels::{Parcels, Want};
+use crate::atlas::Row;
+use crate::batch::Key;
+use crate::parcels::{Parcels, Step};
 use crate::{Host, Reach};
 
 /// Counts the readings from one.
@@ -47,6 +49,11 @@ impl Circles {
         self.next().min(self.passed.max(CheckNumber(1)))
     }
 
+    #[inline(always)]
+    pub fn settles(&self, row: &Row, version: u64) -> bool {
+        self.watermarks.settles_for(row.steward, row.start, version)
+    }
+
     /// Asks for the watermarks on the board for a fresh slot's server, since that is where they are posted first.
     pub fn watch(&mut self, server: ServerId) {
         self.is_wanted = true;
@@ -70,19 +77,20 @@ impl Circles {
         let map = host.map();
         for server in self.posting.drain(..) {
             let board = Watermarks::board(map, server);
-            let best = if host.reach(board) == Reach::Prompt { board } else { server };
+            let best = if parcels.reach(board) == Reach::Prompt { board } else { server };
             self.reads.extend((!self.reads.contains(&best)).then_some(best));
         }
-        for server in self.reads.drain(..).filter(|id| host.reach(*id) != Reach::Gone) {
-            parcels.read(server, [Watermarks::read(map)], Want::Watermarks);
+        self.reads.retain(|id| parcels.reach(*id) != Reach::Gone);
+        for server in self.reads.drain(..) {
+            parcels.read(server, [Watermarks::read(map)], Key::NONE, Step::Watermarks);
         }
-        let trouble = |id| Some(host.reach(id)).filter(|reach| *reach != Reach::Gone);
+        let trouble = |id| Some(parcels.reach(id)).filter(|reach| *reach != Reach::Gone);
         let Some(circle) = host.seat().and_then(|seat| map.circle_for(seat, trouble)) else {
             self.decided = self.last;
             return;
         };
         let ranges = [(region::FLOOR, 8)];
-        circle.iter().for_each(|id| parcels.read(*id, ranges, Want::Floor(self.last)));
+        circle.iter().for_each(|id| parcels.read(*id, ranges, Key::NONE, Step::Floor(self.last)));
         self.under_way.push((self.last, (circle.clone(), FloorCheck::new(circle))));
     }
 

@@ -4,16 +4,20 @@
 //! stale. The slot comes from one cell of a table, or from an owner. An owner may *grant* it, and it then
 //! holds until that owner says otherwise.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::ids::Incarnation;
 use hotshard_format::record::{Content, Kind, Record};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::Checks;
 use hotshard_format::time::{Moment, UnixMillis};
-use hotshard_wire::prefetch::{prefetch, prefetch_start, prefetch_whole};
+use hotshard_wire::prefetch::{prefetch, prefetch_start};
 
 use crate::Version;
+use crate::batch::Key;
 
 /// The places that one fingerprint's copy may take.
 const WAYS: usize = 4;
@@ -23,17 +27,30 @@ const SETS: (u64, u64) = (8, 1 << 16);
 /// With memory to spare, the evictor does one of its steps this often: all of them in about 10 s.
 const STEPS: usize = 1024;
 const AGING: Duration = Duration::from_millis(10);
+/// A key gets a copy if it comes twice within one stretch of so many lookups of keys with none. With a longer
+/// memory, evenly spread keys would get copies that nobody reads.
+const STRETCH: u32 = 1 << 16;
+/// A key that its owner could not locate is read from a table until it has not changed for so long.
+const RESTLESS: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// All that a lookup in a table needs is in the first line of the processor's cache.
+#[repr(C, align(64))]
 pub(crate) struct Copy {
     of: Fingerprint,
-    /// The generation of the tables in which its slot was last seen, and the position there.
-    pub seen_at: Option<(MapVersion, u32)>,
-    pub grant: Option<Grant>,
-    kept: Option<Kept>,
-    /// The key and the value.
+    /// The key and the value of the record at this address, if it has a `kind`.
     bytes: Box<[u8]>,
+    at: Address,
+    /// Zero for never.
+    expires: UnixMillis,
+    /// The tables in which its slot was last seen, and the position there plus one.
+    seen_in: Checks,
+    seen_at: Option<NonZeroU32>,
+    key_length: u16,
+    kind: Option<Kind>,
     is_idle: bool,
+    pub grant: Option<Grant>,
+    /// Until when it is restless, and its address when that was set.
+    restless: (Moment, Address),
 }
 
 #[derive(Clone, Copy)]
@@ -45,26 +62,29 @@ pub(crate) struct Grant {
     pub uses: u32,
 }
 
-#[derive(Clone, Copy)]
-struct Kept {
-    at: Address,
-    key_length: usize,
-    kind: Kind,
-    expires: Option<UnixMillis>,
-}
-
-/// Short marks of fingerprints, so that a cold key costs one line of the processor's cache.
-#[derive(Clone, Copy, Default)]
-#[repr(align(16))]
+/// It has short marks of fingerprints, so that a cold key costs one line of the processor's cache.
+#[derive(Default)]
+#[repr(align(64))]
 struct Set {
     held: [u16; WAYS],
     /// Of keys with no copy that were lately asked for. One that comes again gets a copy.
     seen: [u16; WAYS],
+    places: [Option<Box<Copy>>; WAYS],
+}
+
+impl Set {
+    #[inline(always)]
+    fn way_for(&self, mark: u16) -> Option<usize> {
+        let matches =
+            (0..WAYS).fold(0u32, |all, way| all | u32::from(self.held[way] == mark) << way);
+        (matches != 0).then_some(matches.trailing_zeros() as usize % WAYS)
+    }
 }
 
 pub struct Copies {
     sets: Box<[Set]>,
-    places: Box<[Option<Box<Copy>>]>,
+    /// Counts the lookups of keys with no copy.
+    misses: u32,
     /// What the copies take, and the most that they may.
     taken: u64,
     budget: u64,
@@ -75,10 +95,8 @@ pub struct Copies {
 impl Copies {
     /// No copies, with room that suits a node of this memory budget.
     pub(crate) fn new(memory_budget: u64) -> Self {
-        let places = Self::places(memory_budget);
-        let (sets, places) =
-            (vec![Set::default(); places / WAYS].into(), (0..places).map(|_| None).collect());
-        Self { sets, places, taken: 0, budget: 0, evictor: 0, next_step: Moment::default() }
+        let sets = (0..Self::places(memory_budget) / WAYS).map(|_| Set::default()).collect();
+        Self { sets, misses: 0, taken: 0, budget: 0, evictor: 0, next_step: Moment::default() }
     }
 
     /// The most copies that a node of this memory budget holds.
@@ -92,36 +110,28 @@ impl Copies {
         ((of.tag() as usize * self.sets.len()) >> 32, (of.tag() as u16).max(1))
     }
 
-    #[inline]
-    fn likely_place(&self, of: Fingerprint) -> Option<usize> {
+    #[inline(always)]
+    pub(crate) fn find(&self, of: Fingerprint) -> Option<usize> {
         let (set, mark) = self.marked(of);
-        Some(set * WAYS + self.sets[set].held.iter().position(|it| *it == mark)?)
+        let way = self.sets[set].way_for(mark)?;
+        self.sets[set].places[way].as_ref().filter(|copy| copy.of == of).map(|_| way)
     }
 
-    #[inline]
-    fn find(&self, of: Fingerprint) -> Option<usize> {
-        let place = self.likely_place(of)?;
-        self.places[place].as_ref().filter(|copy| copy.of == of).map(|_| place)
-    }
-
-    /// Each of these three starts to load what the next one needs.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn prefetch_set(&self, of: Fingerprint) {
-        let (set, _) = self.marked(of);
-        prefetch(&self.sets[set]);
-        prefetch(&self.places[set * WAYS]);
+        prefetch(&self.sets[self.marked(of).0]);
     }
 
-    #[inline]
-    pub(crate) fn prefetch_copy(&self, of: Fingerprint) {
-        self.likely_place(of).and_then(|place| self.places[place].as_deref()).map(prefetch_whole);
+    /// Starts to load the copy that is likely to be this key's. This and the next need the set.
+    #[inline(always)]
+    pub(crate) fn prefetch_likely(&self, of: Fingerprint) {
+        let (set, mark) = self.marked(of);
+        self.sets[set].way_for(mark).inspect(|&way| self.prefetch_copy(of, way));
     }
 
-    #[inline]
-    pub(crate) fn prefetch_record(&self, of: Fingerprint) {
-        self.find(of)
-            .and_then(|place| self.places[place].as_ref())
-            .inspect(|it| prefetch_start(&it.bytes));
+    #[inline(always)]
+    pub(crate) fn prefetch_copy(&self, of: Fingerprint, way: usize) {
+        self.sets[self.marked(of).0].places[way].as_deref().map(prefetch);
     }
 
     pub fn has(&self, of: Fingerprint) -> bool {
@@ -130,49 +140,66 @@ impl Copies {
 
     #[inline]
     pub(crate) fn get(&mut self, of: Fingerprint) -> Option<&mut Copy> {
-        self.places[self.find(of)?].as_deref_mut()
+        let (set, way) = (self.marked(of).0, self.find(of)?);
+        self.sets[set].places[way].as_deref_mut()
     }
 
-    /// Counts a lookup, and gives the key's copy if it deserves one. That may have nothing in it yet.
-    #[inline]
-    pub(crate) fn seek(&mut self, of: Fingerprint) -> Option<&mut Copy> {
-        let place = self.find(of).or_else(|| {
-            let (set, mark) = self.marked(of);
+    /// The key's copy, if that is where it was when the key began.
+    #[inline(always)]
+    pub(crate) fn of(&mut self, key: Key) -> Option<&mut Copy> {
+        let (way, set) = (key.way()?, self.marked(key.of).0);
+        self.sets[set].places[way].as_deref_mut().filter(|copy| copy.of == key.of)
+    }
+
+    /// Counts a lookup, and gives the way of the key's copy if it deserves one. That may have nothing in it yet.
+    #[inline(always)]
+    pub(crate) fn seek(&mut self, of: Fingerprint) -> Option<usize> {
+        let (set, mark) = self.marked(of);
+        let Some(way) = self.find(of) else {
+            self.misses = self.misses.wrapping_add(1);
+            let dated = mark ^ (self.misses / STRETCH) as u16;
             let seen = &mut self.sets[set].seen[usize::from(mark) % WAYS];
-            (std::mem::replace(seen, mark) == mark).then(|| self.admit(of))?
-        })?;
-        let copy = self.places[place].as_deref_mut()?;
-        copy.is_idle = false;
-        Some(copy)
+            return (std::mem::replace(seen, dated) == dated).then(|| self.admit(of))?;
+        };
+        self.sets[set].places[way].as_mut()?.is_idle = false;
+        Some(way)
     }
 
     /// It takes only the place of a copy that has gone unused since some key last tried.
     #[cold]
     fn admit(&mut self, of: Fingerprint) -> Option<usize> {
-        let (set, mark) = self.marked(of);
-        let ways = &mut self.places[set * WAYS..][..WAYS];
-        let way = (self.sets[set].held.iter().position(|it| *it == mark))
-            .or_else(|| ways.iter().position(Option::is_none))
-            .or_else(|| ways.iter_mut().flatten().position(|copy| copy.pass()))?;
-        let (place, copy) = (set * WAYS + way, Box::new(Copy { of, ..Copy::default() }));
-        self.vacate(place);
-        self.take(copy.size()).then_some(())?;
-        (self.sets[set].held[way], self.places[place]) = (mark, Some(copy));
-        Some(place)
+        let (at, mark) = self.marked(of);
+        let set = &mut self.sets[at];
+        let way = (set.way_for(mark))
+            .or_else(|| set.places.iter().position(Option::is_none))
+            .or_else(|| set.places.iter_mut().flatten().position(|copy| copy.pass()))?;
+        self.vacate(at, way);
+        self.take(size_of::<Copy>() as u64).then_some(())?;
+        let set = &mut self.sets[at];
+        (set.held[way], set.places[way]) = (mark, Some(Box::new(Copy::new(of))));
+        Some(way)
     }
 
-    /// Puts a record into its key's copy, or drops the copy if that does not fit.
-    pub(crate) fn keep(&mut self, of: Fingerprint, at: Address, record: Record<'_>) {
-        let Some(place) = self.find(of) else { return };
-        let (copy, key) = (self.places[place].as_mut().expect("it was found"), record.key);
+    /// Puts a record into its key's copy, if it has one, or drops the copy if that does not fit.
+    #[inline(always)]
+    pub(crate) fn keep(&mut self, of: Key, at: Address, record: Record<'_>) {
+        let (taken, budget, key) = (self.taken, self.budget, record.key);
+        let (Some(way), Some(copy)) = (of.way(), self.of(of)) else { return };
         let Content { kind, value, expires } = record.content();
-        let taken = self.taken - copy.bytes.len() as u64 + (key.len() + value.len()) as u64;
-        if taken > self.budget {
-            self.vacate(place);
+        let taken = taken - copy.bytes.len() as u64 + (key.len() + value.len()) as u64;
+        if taken > budget {
+            self.vacate(self.marked(of.of).0, way);
             return self.evict();
         }
-        copy.kept = Some(Kept { at, key_length: key.len(), kind, expires });
-        (self.taken, copy.bytes) = (taken, [key, value].concat().into());
+        if copy.bytes.len() == key.len() + value.len() {
+            copy.bytes[..key.len()].copy_from_slice(key);
+            copy.bytes[key.len()..].copy_from_slice(value);
+        } else {
+            copy.bytes = [key, value].concat().into();
+        }
+        (copy.at, copy.key_length) = (at, key.len() as u16);
+        (copy.kind, copy.expires) = (Some(kind), expires.unwrap_or_default());
+        self.taken = taken;
     }
 
     fn take(&mut self, bytes: u64) -> bool {
@@ -195,16 +222,16 @@ impl Copies {
 
     /// The memory that copies take, with their empty places.
     pub fn bytes(&self) -> u64 {
-        self.taken + (size_of_val(&*self.sets) + size_of_val(&*self.places)) as u64
+        self.taken + size_of_val(&*self.sets) as u64
     }
 
-    fn vacate(&mut self, place: usize) {
-        self.sets[place / WAYS].held[place % WAYS] = 0;
-        self.taken -= self.places[place].take().map_or(0, |copy| copy.size());
+    fn vacate(&mut self, set: usize, way: usize) {
+        self.sets[set].held[way] = 0;
+        self.taken -= self.sets[set].places[way].take().map_or(0, |copy| copy.size());
     }
 
     /// Sheds copies slowly at all times, and fast while over `budget`.
-    pub fn age(&mut self, now: Moment, budget: u64) {
+    pub(crate) fn age(&mut self, now: Moment, budget: u64) {
         self.budget = budget.saturating_sub(self.bytes() - self.taken);
         let steps = if self.taken > self.budget { 16 } else { (now >= self.next_step).into() };
         for _ in 0..steps {
@@ -215,26 +242,86 @@ impl Copies {
 
     /// Drops the copies in the next few places that were not used since the last visit.
     fn evict(&mut self) {
-        for _ in 0..self.places.len().div_ceil(STEPS) {
-            self.evictor = (self.evictor + 1) % self.places.len();
-            if self.places[self.evictor].as_mut().is_some_and(|copy| copy.pass()) {
-                self.vacate(self.evictor);
+        let places = self.sets.len() * WAYS;
+        for _ in 0..places.div_ceil(STEPS) {
+            self.evictor = (self.evictor + 1) % places;
+            let (set, way) = (self.evictor / WAYS, self.evictor % WAYS);
+            if self.sets[set].places[way].as_mut().is_some_and(|copy| copy.pass()) {
+                self.vacate(set, way);
             }
         }
     }
 
     /// Drops everything. Owners do not list a new life as a sharer of what the old one held.
     pub fn clear(&mut self) {
-        (0..self.places.len()).for_each(|place| self.vacate(place));
+        (0..self.sets.len() * WAYS).for_each(|place| self.vacate(place / WAYS, place % WAYS));
     }
 }
 
 impl Copy {
+    fn new(of: Fingerprint) -> Self {
+        let (segment, born, shard) = Default::default();
+        let (at, seen_in) = (Address { segment, born, offset: 0 }, Checks::new(0, shard, born));
+        let (bytes, expires, seen_at, key_length, kind, is_idle, grant) = Default::default();
+        let restless = (Moment::default(), at);
+        Self {
+            of,
+            bytes,
+            at,
+            expires,
+            seen_in,
+            seen_at,
+            key_length,
+            kind,
+            is_idle,
+            grant,
+            restless,
+        }
+    }
+
+    /// Where its slot was last seen, if that was in the tables with these checks.
+    #[inline(always)]
+    pub fn position(&self, checks: Checks) -> Option<u32> {
+        self.seen_at.filter(|_| self.seen_in == checks).map(|it| it.get() - 1)
+    }
+
+    #[inline(always)]
+    pub fn note_position(&mut self, checks: Checks, position: u32) {
+        (self.seen_in, self.seen_at) = (checks, NonZeroU32::new(position.wrapping_add(1)));
+    }
+
+    pub fn forget_position(&mut self) {
+        self.seen_at = None;
+    }
+
+    /// Its owner could not locate it, which as a rule means that it was changing. That costs a round trip.
+    pub fn stir(&mut self, now: Moment) {
+        self.restless = (now + RESTLESS, self.at);
+    }
+
+    /// Whether a lookup had better not go to the owner.
+    pub fn is_restless(&mut self, now: Moment) -> bool {
+        let (until, at) = self.restless;
+        if now < until && at != self.at {
+            self.stir(now);
+        }
+        now < until
+    }
+
+    /// Starts to load its record. Gives the value's length if that seems to be this slot's, or else zero.
+    #[inline(always)]
+    pub fn prefetch_record(&self, slot: Slot) -> u32 {
+        prefetch_start(&self.bytes);
+        let length = self.bytes.len() as u32 - u32::from(self.key_length);
+        if self.at.offset == slot.offset() { length } else { 0 }
+    }
+
     /// The record at this address, if that is the one it has.
-    #[inline]
+    #[inline(always)]
     pub fn record(&self, at: Address) -> Option<Record<'_>> {
-        let Kept { key_length, kind, expires, .. } = self.kept.filter(|kept| kept.at == at)?;
-        let (key, value) = self.bytes.split_at(key_length);
+        let kind = self.kind.filter(|_| self.at == at)?;
+        let (key, value) = self.bytes.split_at(self.key_length.into());
+        let expires = (self.expires.0 != 0).then_some(self.expires);
         Some(Record::new(key, Content { kind, value, expires }))
     }
 
@@ -256,7 +343,7 @@ impl Copy {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::ids::SegmentId;
+    use hotshard_format::ids::{MapVersion, SegmentId};
     use proptest::prelude::*;
 
     use super::*;
@@ -275,7 +362,7 @@ mod tests {
                 match action {
                     0 => copies.evict(),
                     1 => _ = copies.seek(of),
-                    _ => copies.keep(of, at(step), Record { key: &[key], value: &value, ..Record::default() }),
+                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }),
                 }
                 for earlier in 0..=step {
                     if let Some(record) = copies.get(of).and_then(|copy| copy.record(at(earlier))) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{Incarnation, Seat, ServerId};
 use hotshard_format::lease::Lease;
+use hotshard_format::peer::Message;
 use hotshard_format::time::{Moment, NotAhead};
 use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
@@ -57,6 +58,9 @@ pub trait Host {
     /// The bytes of results that may be on their way.
     fn window(&self) -> usize;
 
+    /// The bytes of results that may gather for this server before it is asked for no more large records.
+    fn room(&self, server: ServerId) -> usize;
+
     /// Sends these verbs after a read of the server's clock, or returns false. A parcel that was sent comes
     /// back exactly once, through [`Reader::received`](crate::Reader::received).
     #[must_use]
@@ -65,8 +69,8 @@ pub trait Host {
     /// The steward's seat, if it can be asked.
     fn seat_of(&self, steward: Incarnation) -> Option<Seat>;
 
-    /// Asks an owner for the [locations](hotshard_format::location) of these fingerprints, or returns false.
+    /// Sends an owner a question that names a parcel, or returns false.
     /// Its reply comes back in the same way, after all its earlier invalidations, unless it [goes](crate::Reader::owner_gone).
     #[must_use]
-    fn ask(&mut self, owner: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool;
+    fn ask(&mut self, owner: Incarnation, question: &Message<'_>) -> bool;
 }

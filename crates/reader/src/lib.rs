@@ -19,23 +19,28 @@
 //! The reader knows only the usual case. It leaves any other key open, and its driver gives the batch to the node.
 
 mod ahead;
+mod atlas;
 mod batch;
 mod circles;
 mod copies;
 mod credit;
+mod heat;
 mod host;
 mod lookup;
 mod lookups;
 mod parcels;
 mod reader;
 mod routes;
+mod spills;
+mod steps;
 mod version;
 mod waiting;
 
 pub use copies::Copies;
 pub use credit::{Account, Credit};
+pub use heat::Heat;
 pub use host::{Host, Reach};
-pub use lookups::{Answer, Asked, Lookups};
+pub use lookups::{Answer, Asked, Kept, Lookups};
 pub use parcels::ParcelId;
 pub use reader::{Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};

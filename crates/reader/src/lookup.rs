@@ -1,26 +1,34 @@
-//! The path of one key: its slot, from a table or from the owner, and then its record.
+//! The path of one key: its slot, from a table or from the [owner], and then its record.
 //!
-//! Each step returns `None` to leave the key open, for the node.
+//! ```text
+//!   begin ─► bucket or cell ─► found ─► follow ─► copy or record ─► answer
+//!     │            │                      │             │             │
+//!   row, set,   row, claim            segment's        copy       item, key,     the lines
+//!   filter                               row                        value        that it touches
+//! ```
+//!
+//! Each step returns `None` to leave the key open, for the node. The steps are inlined, and a key is two words, so
+//! that nothing passes through the stack: a wide load of what narrow stores have just written waits for every earlier miss.
 
 mod bypass;
+mod owner;
 
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_format::location::Location;
+use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::table::{CELL_BYTES, Checks, Geometry, Search};
-use hotshard_format::{BUCKET_BYTES, Fingerprint};
-use hotshard_map::Shard;
+use hotshard_format::table::{CELL_BYTES, Search};
 use hotshard_wire::prefetch::prefetch_whole;
 
+use crate::atlas::{Atlas, Row};
 use crate::batch::{Batch, Claim, Key, Way};
 use crate::circles::Circles;
-use crate::copies::Grant;
 use crate::lookups::LARGE;
-use crate::parcels::{Parcels, Want};
+use crate::parcels::{NOWHERE, Parcels, Step};
 use crate::routes::Routes;
+use crate::spills::Spills;
 use crate::{Copies, Host, Version};
 
 /// What all keys' steps share.
@@ -29,6 +37,7 @@ pub(crate) struct Means {
     pub circles: Circles,
     pub routes: Routes,
     pub copies: Copies,
+    pub spills: Spills,
     pub bypassed: bypass::Bypassed,
     /// The host's, as of the last round.
     pub window: usize,
@@ -38,60 +47,67 @@ pub(crate) struct Means {
     pub found: Vec<(Key, Slot)>,
 }
 
-/// An open key, with all that its next step may need.
+/// An open key, with all that its next step may need. It has one request under way at a time.
 pub(crate) struct Lookup<'a, H> {
     host: &'a H,
+    atlas: &'a Atlas,
     means: &'a mut Means,
     batch: &'a mut Batch,
     key: Key,
-    of: Fingerprint,
-    shard: &'a Shard,
+    row: &'a Row,
 }
 
 impl<'a, H: Host> Lookup<'a, H> {
-    /// `None` if the batch has left, or the key has its answer.
-    #[inline]
-    pub fn new(host: &'a H, means: &'a mut Means, batch: &'a mut Batch, key: Key) -> Option<Self> {
-        let lookups = batch.lookups.as_mut().filter(|it| it.is_open(key.part.into()))?;
-        let of = lookups.fingerprint(key.part.into(), &host.map().settings);
-        let shard = &host.map().shards[of.shard().index()];
-        Some(Self { host, means, batch, key, of, shard })
+    /// `None` if the batch has left.
+    #[inline(always)]
+    pub fn new(
+        host: &'a H,
+        atlas: &'a Atlas,
+        means: &'a mut Means,
+        batch: &'a mut Batch,
+        key: Key,
+    ) -> Option<Self> {
+        batch.lookups.as_ref()?;
+        Some(Self { host, atlas, means, batch, key, row: atlas.row(key.of) })
     }
 
     /// The lease must be one that was held before the slot is read.
-    #[inline]
-    pub fn begin(&mut self) -> Option<()> {
-        let steward = self.means.routes.meet(self.host, self.shard.placement.steward);
+    #[inline(always)]
+    pub fn begin(mut self) -> Option<()> {
+        let steward = self.means.routes.meet(self.host, self.row.steward);
         self.batch.lease = self.batch.lease.min(steward.lease?);
-        let copy = self.means.copies.seek(self.of).map(|copy| (copy.seen_at, copy.granter()));
-        self.own_claim().has_copy = copy.is_some();
-        let (seen_at, granter) = copy.unwrap_or_default();
-        let may_ask = self.shard.placement.owned && steward.is_there;
-        if !(may_ask && steward.is_chosen) {
-            let read = match seen_at.filter(|it| Some(it.0) == self.shard.tables.generation) {
-                Some((_, position)) => self.read_cell(position),
+        let may_ask = self.row.is_owned && steward.is_there;
+        let mut asks = may_ask && steward.is_chosen;
+        self.key = self.key.with_way(self.means.copies.seek(self.key.of));
+        let mut position = None;
+        if let Some(copy) = self.means.copies.of(self.key) {
+            position = copy.position(self.row.checks);
+            asks = asks && !copy.is_restless(self.host.now());
+        }
+        if !asks {
+            let read = match position {
+                Some(at) => self.read_table([at], CELL_BYTES as u64, Step::Cell(at)),
                 None => self.read_home(),
             };
             if read.is_some() || !may_ask {
                 return read;
             }
         }
-        let owner = self.shard.placement.steward;
-        self.means.parcels.ask(owner, self.key, (granter != Some(owner)).then_some(self.of));
-        self.batch.reads += 1;
-        Some(())
+        self.ask()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_home(&mut self) -> Option<()> {
-        let home = self.geometry()?.home(self.of.tag());
-        self.read_table([home], BUCKET_BYTES, Want::Home(self.key))
+        if self.means.spills.may_have(self.key.of) {
+            return self.read_table(self.all_buckets()?, BUCKET_BYTES, Step::All);
+        }
+        self.read_table([self.row.geometry()?.home(self.key.of.tag())], BUCKET_BYTES, Step::Home)
     }
 
-    #[inline]
-    pub fn home_read(&mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
-        let home = self.geometry()?.home(self.of.tag());
-        match self.checks()?.search(self.of.tag(), [home], bytes)? {
+    #[inline(always)]
+    pub fn home_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
+        let tag = self.key.of.tag();
+        match self.row.checks.search(tag, [self.row.geometry()?.home(tag)], bytes)? {
             Search::Hit(position, slot) => self.seen(server, position, slot),
             Search::Miss { newest } => {
                 self.missed(server, newest);
@@ -100,107 +116,75 @@ impl<'a, H: Host> Lookup<'a, H> {
         }
     }
 
-    pub fn read_overflow(&mut self) -> Option<()> {
-        let both = self.geometry()?.overflow(self.of.tag());
-        self.read_table(both, BUCKET_BYTES, Want::Overflow(self.key))
+    pub fn read_overflow(mut self) -> Option<()> {
+        let both = self.row.geometry()?.overflow(self.key.of.tag());
+        self.read_table(both, BUCKET_BYTES, Step::Overflow)
     }
 
-    pub fn overflow_read(&mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
-        let both = self.geometry()?.overflow(self.of.tag());
-        match self.checks()?.search(self.of.tag(), both, bytes)? {
-            Search::Hit(position, slot) => return self.seen(server, position, slot),
+    pub fn overflow_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
+        let tag = self.key.of.tag();
+        match self.row.checks.search(tag, self.row.geometry()?.overflow(tag), bytes)? {
+            Search::Hit(position, slot) => {
+                self.means.spills.surprised(self.atlas, self.key.of);
+                return self.seen(server, position, slot);
+            }
             // The circle that was read beside these buckets does for slots that no steward is still changing.
-            Search::Miss { newest } if newest <= self.shard.start => {}
+            Search::Miss { newest } if newest <= self.row.start => {}
             Search::Miss { newest } => self.missed(server, newest),
         }
         self.absent()
     }
 
-    #[inline]
-    fn read_cell(&mut self, position: u32) -> Option<()> {
-        self.read_table([position], CELL_BYTES as u64, Want::Cell(self.key, position))
+    pub fn all_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
+        match self.row.checks.search(self.key.of.tag(), self.all_buckets()?, bytes)? {
+            Search::Hit(position, slot) => return self.seen(server, position, slot),
+            Search::Miss { newest } => self.missed(server, newest),
+        }
+        self.absent()
     }
 
-    #[inline]
-    pub fn cell_read(&mut self, server: ServerId, position: u32, bytes: &[u8]) -> Option<()> {
-        let slot = self.checks()?.slot(position, bytes.first_chunk()?)?;
-        if slot.tag() == self.of.tag() && slot.is_visible() {
+    #[inline(always)]
+    pub fn cell_read(mut self, server: ServerId, position: u32, bytes: &[u8]) -> Option<()> {
+        let slot = self.row.checks.slot(position, bytes.first_chunk()?)?;
+        if slot.tag() == self.key.of.tag() && slot.is_visible() {
             return self.in_table(server, position, slot);
         }
-        self.means.copies.get(self.of).into_iter().for_each(|copy| copy.seen_at = None);
+        self.means.copies.of(self.key).into_iter().for_each(|copy| copy.forget_position());
         self.read_home()
     }
 
-    #[inline]
-    pub fn located(&mut self, owner: Incarnation, bytes: &[u8]) -> Option<()> {
-        let location = Location::from_bytes(*bytes.first_chunk()?);
-        if let Location::Granted(slot) = location
-            && let Some(copy) = self.means.copies.get(self.of)
-        {
-            let record = self.host.map().known_record(slot, self.batch.asked)?;
-            copy.grant =
-                Some(Grant { owner, record, version: Version::of(slot, self.shard), uses: 0 });
-        }
-        match location {
-            Location::Unknown => self.read_home(),
-            Location::Absent => self.told().absent(),
-            Location::At(slot) | Location::Granted(slot) => self.told().found(slot),
-        }
-    }
-
-    /// The owner has replied, so a grant that is still there is current.
-    #[inline]
-    pub fn vouched(&mut self, owner: Incarnation) -> Option<()> {
-        let grant = self.means.copies.get(self.of).and_then(|copy| copy.grant.as_mut());
-        let Some(grant) = grant.filter(|grant| grant.owner == owner) else { return self.begin() };
-        grant.uses = grant.uses.saturating_add(1);
-        let Grant { record, version, .. } = *grant;
-        self.own_claim().of_slot = version;
-        self.told().fetch(record, true)
-    }
-
-    /// An owner tells only of what it has published.
-    #[inline]
-    fn told(&mut self) -> &mut Self {
-        let claim = self.own_claim();
-        (claim.way, claim.is_told) = (Way::Owner, true);
-        self.claim(None);
-        self
-    }
-
-    #[inline]
-    fn seen(&mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
-        if self.own_claim().has_copy
-            && let Some(copy) = self.means.copies.get(self.of)
-        {
-            copy.seen_at = Some((self.shard.tables.generation?, position));
+    #[inline(always)]
+    fn seen(self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
+        if let Some(copy) = self.means.copies.of(self.key) {
+            copy.note_position(self.row.checks, position);
         }
         self.in_table(server, position, slot)
     }
 
-    #[inline]
-    fn in_table(&mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
-        match self.claim(Some((server, slot.version()))) {
-            true => self.found(slot),
-            false => self.unsettled(server, position, slot),
+    #[inline(always)]
+    fn in_table(mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
+        let is_settled = self.claim(Some((server, slot.version())));
+        if !is_settled && self.means.routes.is_silent(self.host, self.row.steward) {
+            return self.bypass(server, position, slot);
         }
+        self.found(slot)
     }
 
+    #[inline(always)]
     fn missed(&mut self, server: ServerId, newest: u64) {
         self.claim(upheld(Rule::SettledAbsence).then_some((server, newest)));
     }
 
-    fn absent(&mut self) -> Option<()> {
-        self.batch.lookups.as_mut()?.set_content(self.key.part.into(), Ok(None));
+    fn absent(self) -> Option<()> {
+        self.batch.lookups.as_mut()?.set_content(self.key.part(), Ok(None));
         Some(())
     }
 
-    #[inline]
-    fn found(&mut self, slot: Slot) -> Option<()> {
-        self.own_claim().of_slot = Version::of(slot, self.shard);
-        if self.own_claim().has_copy {
-            self.means.copies.prefetch_record(self.of);
-            self.batch.lookups.as_mut()?.expect(slot.size());
+    #[inline(always)]
+    fn found(self, slot: Slot) -> Option<()> {
+        self.batch.note_version(self.key, Version::of(slot, self.row));
+        if let Some(copy) = self.means.copies.of(self.key) {
+            self.batch.lookups.as_mut()?.expect(copy.prefetch_record(slot));
         }
         self.host.map().segments.get(slot.segment().index()).into_iter().for_each(prefetch_whole);
         self.means.found.push((self.key, slot));
@@ -208,74 +192,75 @@ impl<'a, H: Host> Lookup<'a, H> {
         Some(())
     }
 
-    #[inline]
-    pub fn follow(&mut self, slot: Slot) -> Option<()> {
-        self.fetch(self.host.map().known_record(slot, self.batch.asked)?, slot.proof().is_some())
+    #[inline(always)]
+    pub fn follow(self, slot: Slot) -> Option<()> {
+        let (at, length) = self.host.map().known_record(slot, self.batch.asked)?;
+        self.fetch(at, length, slot.proof().is_some())
     }
 
     /// Unless its slot is known to be the key's only one, it takes the whole record from the pool to show that.
     /// If a slot has no proof and its record is lost, its key may get a second.
-    #[inline]
-    fn fetch(&mut self, (at, length): (Address, u32), is_only: bool) -> Option<()> {
-        self.own_claim().has_copy &= is_only;
+    #[inline(always)]
+    fn fetch(mut self, at: Address, length: u32, is_only: bool) -> Option<()> {
+        self.key = if is_only { self.key } else { self.key.with_way(None) };
         let large = if length as usize >= LARGE { length as usize } else { 0 };
-        let (has_copy, means) = (self.own_claim().has_copy, &mut *self.means);
-        let lookups = self.batch.lookups.as_mut()?;
-        if large > 0 && is_only && lookups.is_for_length(self.key.part.into()) {
-            let start = Record::start_length(lookups.key(self.key.part.into()));
+        let (lookups, part) = (self.batch.lookups.as_mut()?, self.key.part());
+        if large > 0 && is_only && lookups.is_for_length(part) {
+            let start = Record::start_length(lookups.key(part));
             return self.read_record(at, length.min(start as u32));
         }
-        if has_copy
-            && large <= means.may_copy
-            && let Some(record) = means.copies.get(self.of).and_then(|copy| copy.record(at))
+        if large <= self.means.may_copy
+            && let Some(record) = self.means.copies.of(self.key).and_then(|copy| copy.record(at))
         {
-            means.may_copy -= large;
-            self.batch.claims[usize::from(self.key.part)].way = Way::Copy;
-            lookups.note_copied(self.key.part.into());
-            return self.batch.answer(self.host, self.key, record);
+            self.means.may_copy -= large;
+            self.batch.claims[part].way = Way::Copy;
+            lookups.note_copied(part);
+            return self.batch.answer(self.host, part, record);
         }
-        (large == 0 || means.parcels.bytes + large <= means.window).then_some(())?;
-        if lookups.reserve(self.key.part.into(), length) {
-            self.read_record(at, length)
-        } else {
-            Some(())
-        }
+        (large == 0 || self.means.parcels.bytes + large <= self.means.window).then_some(())?;
+        if lookups.reserve(part, length) { self.read_record(at, length) } else { Some(()) }
     }
 
-    #[inline]
-    pub fn read_record(&mut self, at: Address, length: u32) -> Option<()> {
+    #[inline(always)]
+    pub fn read_record(self, at: Address, length: u32) -> Option<()> {
         let map = self.host.map();
         let replicas = &map.segment(at.segment).filter(|row| row.born == at.born)?.replicas;
-        let whole = replicas.iter().filter(|replica| !map.owes(at.segment, replica.server));
-        let replica = self.means.parcels.choose(whole, self.toss())?;
+        let whole = |nth| match replicas.get::<usize>(nth) {
+            Some(&it) if map.owed.is_empty() || !map.owes(at.segment, it.server) => it,
+            _ => NOWHERE,
+        };
+        let replica = self.means.parcels.choose([whole(0), whole(1)], self.key.toss())?;
+        if length as usize >= LARGE {
+            (self.means.parcels.gathered(replica.server) < self.host.room(replica.server))
+                .then_some(())?;
+        }
         let range = (replica.offset + u64::from(at.offset), length);
-        self.means.parcels.read(replica.server, [range], Want::Record(self.key, at));
+        self.means.parcels.read(replica.server, [range], self.key, Step::Record(at));
         self.batch.reads += 1;
         Some(())
     }
 
-    #[inline]
-    pub fn record_read(&mut self, at: Address, bytes: &[u8]) -> Option<()> {
+    #[inline(always)]
+    pub fn record_read(self, at: Address, bytes: &[u8]) -> Option<()> {
         let Some(record) = Record::decode(bytes, at, self.host.checksums()) else {
             let (start, length) = Record::decode_start(bytes, at, self.host.checksums())?;
             (bytes.len() == Record::start_length(start.key)).then_some(())?;
-            return self.batch.answer_length(self.host, self.key, start, length);
+            return self.batch.answer_length(self.host, self.key.part(), start, length);
         };
-        self.batch.answer(self.host, self.key, record)?;
-        self.own_claim().has_copy.then(|| self.means.copies.keep(self.of, at, record));
+        self.batch.answer(self.host, self.key.part(), record)?;
+        self.means.copies.keep(self.key, at, record);
         Some(())
     }
 
     /// Makes the key's answer depend on a circle that is read from now on, and perhaps on a version from a
     /// server's table being settled. Says whether that is so already.
-    #[inline]
+    #[inline(always)]
     fn claim(&mut self, from_table: Option<(ServerId, u64)>) -> bool {
         let circles = &mut self.means.circles;
-        let claim = &mut self.batch.claims[usize::from(self.key.part)];
-        claim.check = if upheld(Rule::CircleAfterSlot) { circles.next() } else { circles.any() };
-        self.batch.check = self.batch.check.max(claim.check);
+        let check = if upheld(Rule::CircleAfterSlot) { circles.next() } else { circles.any() };
+        let claim = self.batch.claim(self.key.part(), check);
         let Some((server, version)) = from_table else { return true };
-        if !circles.watermarks.settles(self.shard, version) {
+        if !circles.settles(self.row, version) {
             claim.version = claim.version.max(version);
             self.batch.fresh_on = Some(server);
             circles.watch(server);
@@ -285,40 +270,23 @@ impl<'a, H: Host> Lookup<'a, H> {
     }
 
     /// Reads the buckets or cells with these numbers, which have this `size`.
-    #[inline]
-    fn read_table<const N: usize>(
-        &mut self,
-        numbers: [u32; N],
-        size: u64,
-        want: Want,
-    ) -> Option<()> {
-        let table = self.means.parcels.choose(self.shard.tables.replicas.iter(), self.toss())?;
+    #[inline(always)]
+    fn read_table<const N: usize>(&mut self, all: [u32; N], size: u64, step: Step) -> Option<()> {
+        let table = self.means.parcels.choose(self.row.tables(), self.key.toss())?;
         let range = |number| (table.offset + u64::from(number) * size, size as u32);
-        self.means.parcels.read(table.server, numbers.map(range), want);
+        self.means.parcels.read(table.server, all.map(range), self.key, step);
         self.batch.reads += 1;
         Some(())
     }
 
-    #[inline]
+    #[inline(always)]
+    fn all_buckets(&self) -> Option<[u32; 3]> {
+        let (geometry, tag) = (self.row.geometry()?, self.key.of.tag());
+        let [first, second] = geometry.overflow(tag);
+        Some([geometry.home(tag), first, second])
+    }
+
     fn own_claim(&mut self) -> &mut Claim {
-        &mut self.batch.claims[usize::from(self.key.part)]
-    }
-
-    /// `None` for the tables of a former format.
-    #[inline]
-    fn geometry(&self) -> Option<Geometry> {
-        self.shard.tables.generation.map(|_| Geometry { buckets: self.shard.tables.buckets })
-    }
-
-    #[inline]
-    fn checks(&self) -> Option<Checks> {
-        let generation = self.shard.tables.generation?;
-        Some(Checks::new(self.host.map().settings.seed, self.of.shard(), generation))
-    }
-
-    /// Spreads a hot key's reads over both replicas.
-    #[inline]
-    fn toss(&self) -> u32 {
-        self.key.batch + u32::from(self.key.part)
+        &mut self.batch.claims[self.key.part()]
     }
 }

@@ -1,5 +1,10 @@
 //! A batch of keys to look up, which also carries their answers back.
 
+mod hints;
+mod kept;
+mod room;
+mod spare;
+
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -9,11 +14,12 @@ use hotshard_format::record::{Content, Kind};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Error;
 use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
-use hotshard_map::{Map, Settings};
-use hotshard_wire::prefetch::{claim, prefetch, prefetch_at, prefetch_span};
+use hotshard_map::Settings;
+use hotshard_wire::prefetch::claim;
 
+pub use self::kept::Kept;
 use crate::Version;
-use crate::credit::{Account, Loan};
+use crate::credit::Loan;
 
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
@@ -61,28 +67,58 @@ impl DerefMut for Lookups {
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
     bytes: Vec<u8>,
-    /// Shared with the clone that a caller keeps of a batch in flight.
-    large: Vec<Arc<Vec<u8>>>,
-    large_bytes: usize,
     items: Vec<Item>,
-    /// The keys that copies answered.
-    copied: Vec<u16>,
-    /// The keys whose values are not wanted, in order.
-    for_length: Vec<u16>,
-    /// By key, if its caller wants them.
-    versions: Vec<Version>,
     open: usize,
-    last_key_length: usize,
     /// How much of `bytes` the node's core has asked for.
     claimed: usize,
+    last_key_length: usize,
+    /// A bit for each of the first keys, if a copy answered it.
+    copied: u64,
     allowance: Option<Allowance>,
+    rare: Option<Box<Rare>>,
     /// By key, what has been taken from the allowance for its records.
     reserved: Vec<u32>,
     was_begun: bool,
+    is_recycled: bool,
     /// The lookups that its caller had under way when it sent this batch.
     ahead: usize,
     /// The cluster that its fingerprints and answers belong to.
     cluster: u64,
+}
+
+// With one key in a batch, these are most of what crosses between cores.
+const _: () = assert!(size_of::<Contents>() <= 3 * 64);
+
+/// What most batches do without.
+#[derive(Clone, Debug, Default)]
+struct Rare {
+    /// The later keys that copies answered.
+    copied: Vec<u16>,
+    /// By key, if its caller wants them.
+    versions: Vec<Version>,
+    /// Shared with the clone that a caller keeps of a batch in flight.
+    large: Vec<Arc<Vec<u8>>>,
+    large_bytes: usize,
+    /// The keys whose values are not wanted, in order.
+    for_length: Vec<u16>,
+}
+
+impl Contents {
+    #[inline]
+    fn rare(&self) -> &Rare {
+        static NONE: Rare = Rare {
+            copied: Vec::new(),
+            versions: Vec::new(),
+            large: Vec::new(),
+            large_bytes: 0,
+            for_length: Vec::new(),
+        };
+        self.rare.as_deref().unwrap_or(&NONE)
+    }
+
+    fn rare_mut(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
 }
 
 /// The bytes that a batch may still take in, and the bytes of records that it may still ask for.
@@ -183,12 +219,12 @@ impl Lookups {
     #[doc(hidden)]
     pub fn spare_last_value(&mut self) {
         let last = self.len() as u16 - 1;
-        self.for_length.push(last);
+        self.rare_mut().for_length.push(last);
     }
 
     #[inline]
     pub(crate) fn is_for_length(&self, index: usize) -> bool {
-        self.for_length.binary_search(&(index as u16)).is_ok()
+        self.rare().for_length.binary_search(&(index as u16)).is_ok()
     }
 
     /// The length of the value at `index`, or zero.
@@ -213,19 +249,25 @@ impl Lookups {
     #[doc(hidden)]
     pub fn keep_versions(&mut self) {
         let keys = self.len();
-        self.versions.resize(keys, Version::default());
+        self.rare_mut().versions.resize(keys, Version::default());
+    }
+
+    #[inline]
+    pub(crate) fn versions_kept(&self) -> usize {
+        self.rare().versions.len()
     }
 
     #[doc(hidden)]
     #[inline]
     pub fn version(&self, index: usize) -> Version {
-        self.versions.get(index).copied().unwrap_or_default()
+        self.rare().versions.get(index).copied().unwrap_or_default()
     }
 
     #[doc(hidden)]
     #[inline]
     pub fn set_version(&mut self, index: usize, version: Version) {
-        self.versions.get_mut(index).into_iter().for_each(|kept| *kept = version);
+        let kept = self.rare.as_mut().and_then(|rare| rare.versions.get_mut(index));
+        kept.into_iter().for_each(|kept| *kept = version);
     }
 
     /// Adds many keys, and stops at the first that [`push`](Self::push) refuses.
@@ -247,13 +289,16 @@ impl Lookups {
     /// Forgets keys and answers, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.large.clear();
         self.items.clear();
-        self.for_length.clear();
-        self.versions.clear();
-        self.copied.clear();
         self.reserved.clear();
-        (self.was_begun, self.large_bytes, self.ahead) = (false, 0, 0);
+        if let Some(rare) = &mut self.rare {
+            rare.copied.clear();
+            rare.versions.clear();
+            rare.large.clear();
+            rare.large_bytes = 0;
+            rare.for_length.clear();
+        }
+        (self.was_begun, self.copied, self.ahead) = (false, 0, 0);
         (self.open, self.claimed, self.allowance) = (0, 0, None);
     }
 
@@ -270,8 +315,11 @@ impl Lookups {
 
     #[cold]
     fn reopen(&mut self, keeps_answers: bool) {
-        self.versions.fill(Version::default());
-        self.copied.clear();
+        self.copied = 0;
+        if let Some(rare) = &mut self.rare {
+            rare.versions.fill(Version::default());
+            rare.copied.clear();
+        }
         for item in &mut self.items {
             let is_final = !matches!(
                 item.state,
@@ -282,101 +330,6 @@ impl Lookups {
             }
         }
         self.open = (0..self.len()).filter(|index| self.is_open(*index)).count();
-    }
-
-    /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
-    /// not fit is [put off](Self::put_off), and its answer is [`Error::TryAgain`].
-    pub fn allow(&mut self, bytes: usize) {
-        self.allowance = Some(Allowance { values: bytes, records: bytes, loan: None });
-        self.reserved.clear();
-    }
-
-    /// Lets the batch go up to `most` bytes past its allowance, while `account` can draw them. They are
-    /// given back with the next [`allow`](Self::allow), or when it is cleared.
-    #[doc(hidden)]
-    pub fn lend(&mut self, account: &Arc<Account>, most: usize, is_behind_write: bool) {
-        if let Some(allowance) = &mut self.allowance {
-            allowance.loan = Some(Loan::new(account.clone(), most, is_behind_write));
-        }
-    }
-
-    /// Says that its caller has so many other lookups under way.
-    #[doc(hidden)]
-    pub fn follow(&mut self, lookups: usize) {
-        self.ahead = lookups;
-    }
-
-    /// The lookups of its caller, up to its own last.
-    #[doc(hidden)]
-    pub fn depth(&self) -> usize {
-        self.ahead + self.len()
-    }
-
-    /// Gives its lender what is left of its allowance.
-    #[doc(hidden)]
-    pub fn refund(&mut self) {
-        if let Some(Allowance { values, records, loan: Some(loan) }) = &mut self.0.allowance {
-            loan.refund(std::mem::take(values));
-            *records = 0;
-            self.reserved.clear();
-        }
-    }
-
-    #[doc(hidden)]
-    pub fn account(&self) -> Option<&Arc<Account>> {
-        Some(&self.allowance.as_ref()?.loan.as_ref()?.account)
-    }
-
-    /// The bytes of its keys and values.
-    #[doc(hidden)]
-    pub fn held(&self) -> usize {
-        self.bytes.len() + self.large_bytes
-    }
-
-    /// Gives the key at `later` the answer at `earlier`, if they are the same key.
-    /// Either lookup was made while the batch ran, so either answer is right for both.
-    /// If `later` has no answer it has paid for no value, so that is taken out of `spare`.
-    #[doc(hidden)]
-    pub fn repeat(&mut self, earlier: usize, later: usize, spare: &mut usize) {
-        let Ok(found) = self.content(earlier) else { return };
-        let unpaid = match self.content(later) {
-            Ok(_) => 0,
-            Err(_) => found.map_or(0, |content| content.value.len()),
-        };
-        let has_enough =
-            !matches!(self.items[earlier].state, State::Length(_)) || self.is_for_length(later);
-        if self.key(earlier) == self.key(later) && unpaid <= *spare && has_enough {
-            self.set_version(later, self.version(earlier));
-            *spare -= unpaid;
-            self.items[later].state = self.items[earlier].state;
-        }
-    }
-
-    /// If the value at `index` did not fit the allowance, about how many bytes it needs. Its key and
-    /// a few bytes more may count too.
-    #[inline]
-    pub fn put_off(&self, index: usize) -> Option<usize> {
-        match self.items[index].state {
-            State::PutOff(bytes) => Some(u32::from_ne_bytes(bytes) as usize),
-            _ => None,
-        }
-    }
-
-    /// Sets room aside for a record before it is read, or else puts its key off and returns false.
-    /// A key reads one record at a time, so however many it tries, it pays only for the largest.
-    #[doc(hidden)]
-    #[inline]
-    pub fn reserve(&mut self, index: usize, bytes: u32) -> bool {
-        let Some(left) = &mut self.0.allowance else { return true };
-        self.0.reserved.resize(self.0.items.len(), 0);
-        let more = bytes.saturating_sub(self.0.reserved[index]);
-        let fits = left.take(|it| &mut it.records, more);
-        self.reserved[index] += if fits { more } else { 0 };
-        if !fits {
-            self.open -= 1;
-            self.items[index].state = State::PutOff(bytes.to_ne_bytes());
-        }
-        fits
     }
 
     /// The number of keys.
@@ -433,7 +386,7 @@ impl Lookups {
             State::Value(Stored { at, length, kind, expires }) => Ok(Some(Content {
                 kind,
                 value: match length as usize {
-                    LARGE.. => &self.large[at as usize],
+                    LARGE.. => &self.rare().large[at as usize],
                     length => &self.bytes[at as usize..][..length],
                 },
                 expires: (expires.0 != 0).then_some(expires),
@@ -453,7 +406,7 @@ impl Lookups {
         debug_assert_eq!(self.len(), 1);
         let only = match self.answer(0) {
             Answer::Value { value, .. } if value.len() < LARGE => Ok(Some(value.to_vec())),
-            Answer::Value { .. } => Ok(self.large.pop().map(Arc::unwrap_or_clone)),
+            Answer::Value { .. } => Ok(self.rare_mut().large.pop().map(Arc::unwrap_or_clone)),
             Answer::Absent => Ok(None),
             Answer::Unavailable(error) => Err(error),
         };
@@ -477,7 +430,7 @@ impl Lookups {
 
     /// The same, for a key of either kind.
     #[doc(hidden)]
-    #[inline]
+    #[inline(always)]
     pub fn set_content(&mut self, index: usize, found: Result<Option<Content<'_>>, Error>) {
         debug_assert!(self.is_open(index));
         self.open -= 1;
@@ -492,9 +445,10 @@ impl Lookups {
             }
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
-                    self.large.push(Arc::new(value.to_vec()));
-                    self.large_bytes += value.len();
-                    self.large.len() - 1
+                    let rare = self.rare_mut();
+                    rare.large.push(Arc::new(value.to_vec()));
+                    rare.large_bytes += value.len();
+                    rare.large.len() - 1
                 } else {
                     if self.bytes.spare_capacity_mut().len() < value.len() {
                         // The values to come may well be as long, and each growth copies all so far.
@@ -519,7 +473,8 @@ impl Lookups {
         if let State::Value(Stored { at, length, .. }) = self.items[index].state {
             self.allowance.iter_mut().for_each(|left| left.values += length as usize);
             if length as usize >= LARGE {
-                self.large_bytes -= std::mem::take(&mut self.large[at as usize]).len();
+                let rare = self.rare_mut();
+                rare.large_bytes -= std::mem::take(&mut rare.large[at as usize]).len();
             }
         }
         self.set_version(index, Version::default());
@@ -530,68 +485,25 @@ impl Lookups {
     /// For benchmarks: the places of the keys that copies answered in the last attempt.
     #[doc(hidden)]
     pub fn copied(&self) -> impl Iterator<Item = usize> {
-        self.copied.iter().map(|&index| index.into())
+        let left =
+            std::iter::successors(Some(self.copied), |bits| Some(bits & bits.wrapping_sub(1)));
+        let first = left.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize);
+        first.chain(self.rare().copied.iter().map(|&index| index.into()))
     }
 
     #[doc(hidden)]
     #[inline]
     pub fn note_copied(&mut self, index: usize) {
-        self.copied.push(index as u16);
+        match 1u64.checked_shl(index as u32) {
+            Some(bit) => self.copied |= bit,
+            None => self.rare_mut().copied.push(index as u16),
+        }
     }
 
     /// Whether nothing has answered the key at `index` yet.
     #[inline]
     pub fn is_open(&self, index: usize) -> bool {
         matches!(self.items[index].state, State::Open(_))
-    }
-
-    /// Starts to move the keys and their states from the caller's core to this one.
-    #[doc(hidden)]
-    #[inline]
-    pub fn claim(&self) {
-        claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
-        claim(self.bytes.as_ptr(), self.bytes.len().min(CLAIM));
-    }
-
-    /// Starts to move the keys' states back to the caller's core.
-    #[doc(hidden)]
-    #[inline]
-    pub fn prefetch_states(&self) {
-        claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
-    }
-
-    /// Starts to move the values to the caller's core, and the keys so that it can write new ones.
-    #[doc(hidden)]
-    #[inline]
-    pub fn prefetch_answers(&self) {
-        claim(self.bytes.as_ptr(), (self.len() * self.last_key_length).min(CLAIM));
-        prefetch_span(self.bytes.as_ptr(), self.bytes.len().min(FORESEEN));
-    }
-
-    /// Starts to load the map's rows for the first keys' shards.
-    #[doc(hidden)]
-    #[inline]
-    pub fn prefetch_shards(&self, map: &Map) {
-        for item in self.items.iter().take(64) {
-            if let Some(row) = map.shards.get(item.fingerprint.shard().index()) {
-                prefetch(&row.placement);
-            }
-        }
-    }
-
-    /// Starts to load the state of the key at `index`.
-    #[doc(hidden)]
-    #[inline]
-    pub fn prefetch_item(&self, index: usize) {
-        prefetch_at(self.items.as_ptr().wrapping_add(index).cast());
-        prefetch_at(self.items.as_ptr().wrapping_add(index + 1).cast::<u8>().wrapping_sub(1));
-    }
-
-    /// Starts to load the key at `index`, if all keys are as long.
-    #[doc(hidden)]
-    #[inline]
-    pub fn prefetch_key(&self, index: usize) {
-        prefetch_at(self.bytes.as_ptr().wrapping_add(index * self.last_key_length));
     }
 
     /// Starts to move the memory that the next value will go to. Done for each key, a round trip
@@ -615,14 +527,18 @@ impl Lookups {
     }
 
     #[doc(hidden)]
-    #[inline]
+    #[inline(always)]
     pub fn fingerprint(&mut self, index: usize, settings: &Settings) -> Fingerprint {
-        if self.items[index].fingerprint == Fingerprint(0) {
-            self.cluster = settings.cluster;
-            self.items[index].fingerprint =
-                Fingerprint::of(self.key(index), settings.seed, settings.shards);
+        match self.items[index].fingerprint {
+            Fingerprint(0) => self.hash(index, settings),
+            known => known,
         }
-        self.items[index].fingerprint
+    }
+
+    fn hash(&mut self, index: usize, settings: &Settings) -> Fingerprint {
+        let of = Fingerprint::of(self.key(index), settings.seed, settings.shards);
+        (self.cluster, self.items[index].fingerprint) = (settings.cluster, of);
+        of
     }
 }
 
@@ -656,6 +572,19 @@ mod tests {
         lookups.take_back(0);
         lookups.set(0, answer);
         assert_eq!((lookups.answer(0), lookups.held()), (answer, 1 + LARGE));
+    }
+
+    #[test]
+    fn copied_keys_are_listed_until_the_next_attempt() {
+        for forget in [Lookups::clear, |lookups: &mut Lookups| lookups.begin(1)] {
+            let (mut lookups, places) = (Lookups::new(), [0, 5, 63, 64, 99]);
+            (0..100).for_each(|key| lookups.push(&[key]).unwrap());
+            lookups.begin(1);
+            places.into_iter().for_each(|index| lookups.note_copied(index));
+            assert!(lookups.copied().eq(places));
+            forget(&mut lookups);
+            assert_eq!(lookups.copied().count(), 0);
+        }
     }
 
     #[test]

@@ -1,12 +1,16 @@
 //! The requests that gather for each memory server and owner, and those that are on their way.
 
+use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::ids::{Incarnation, ServerId, ShardId};
+use hotshard_format::location;
+use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
-use hotshard_format::{Fingerprint, location};
 use hotshard_map::Extent;
+use hotshard_wire::prefetch::claim;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
@@ -17,6 +21,8 @@ use crate::{Host, Reach};
 
 /// A parcel takes no more requests once its results are this long.
 const FULL: usize = 128 << 10;
+/// The memory for a parcel's requests is loaded this many bytes before it is written.
+const AHEAD: usize = 128;
 /// The emptied parcels that are kept for their memory.
 const SPARE: usize = 64;
 /// One byte in this many may be read again because its server is stuck, and this many may run ahead of that.
@@ -26,36 +32,44 @@ const REPEATS: (usize, usize) = (32, 1 << 20);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ParcelId(pub u64);
 
+/// Stands for a replica that is missing. It is never chosen.
+pub(crate) const NOWHERE: Extent = Extent { server: ServerId(u32::MAX), offset: 0 };
+
 /// What a result is.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Want {
-    Home(Key),
+#[repr(u64)]
+pub(crate) enum Step {
+    Home,
     /// Both overflow buckets.
-    Overflow(Key),
+    Overflow,
+    /// The home and both overflow buckets.
+    All,
     /// The cell at this position, where the key's slot was last seen.
-    Cell(Key, u32),
+    Cell(u32),
     /// The same cell in the other table, and whether this is the second such read.
-    Other(Key, u32, bool),
-    Location(Key),
+    Other(u32, bool),
+    Location,
     /// Nothing but an owner's reply, before which it would have taken its grant back.
-    Silence(Key),
-    Record(Key, Address),
+    Silence,
+    Record(Address),
+    /// This and the following are for [no key](Key::NONE).
     Floor(CheckNumber),
     Watermarks,
     /// Any reply of a steward whose watermark is late.
     Presence,
+    /// Some of this shard's overflow buckets.
+    Sweep(ShardId),
+    /// Their tags, from its owner. It has a parcel to itself, since the length is not known.
+    Tags(ShardId),
 }
 
-impl Want {
-    #[inline]
-    pub fn key(self) -> Option<Key> {
-        match self {
-            Self::Home(key) | Self::Overflow(key) | Self::Cell(key, _) => Some(key),
-            Self::Location(key) | Self::Silence(key) | Self::Record(key, _) => Some(key),
-            Self::Other(key, ..) => Some(key),
-            Self::Floor(_) | Self::Watermarks | Self::Presence => None,
-        }
-    }
+/// A request whose result has not come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Want {
+    pub key: Key,
+    pub step: Step,
+    /// Of the result.
+    pub length: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,27 +80,38 @@ pub(crate) enum Source {
 
 /// Requests whose results come back together.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Parcel {
-    /// Each with the length of its result.
-    pub wants: Vec<(Want, u32)>,
-    reads: Vec<Verb<'static>>,
+    pub wants: Vec<Want>,
+    /// Each an offset and a length.
+    reads: Vec<(u64, u32)>,
+    bytes: usize,
     /// The offsets of the bypass words that are changed after those. Two stewards may share one.
     bypassed: Vec<u64>,
     fingerprints: Vec<u8>,
-    bytes: usize,
 }
 
 impl Parcel {
-    /// No word ever gets the same value twice, so a write that comes late cannot hide another.
-    #[cold]
-    fn send_with_words(&self, host: &mut impl Host, server: ServerId, id: ParcelId) -> bool {
+    /// It builds the verbs in `room`.
+    fn send(
+        &self,
+        host: &mut impl Host,
+        (server, id): (ServerId, ParcelId),
+        room: &mut Vec<Verb<'static>>,
+    ) -> bool {
+        room.clear();
+        room.extend(self.reads.iter().map(|&(offset, length)| Verb::Read { offset, length }));
+        if self.bypassed.is_empty() {
+            return host.send(server, room, id);
+        }
         let mut members = host.map().members.iter();
         let Some((me, _)) = members.find(|(_, row)| Some(row.seat) == host.seat()) else {
             return false;
         };
+        // No word ever gets the same value twice, so a write that comes late cannot hide another.
         let bytes = &(me.0.rotate_right(24) ^ id.0).to_le_bytes();
         let words = self.bypassed.iter().map(|&offset| Verb::Write { offset, bytes });
-        let mut verbs = self.reads.clone();
+        let mut verbs = room.clone();
         verbs.extend(words);
         host.send(server, &verbs, id)
     }
@@ -101,20 +126,20 @@ struct Sent {
     parcel: Parcel,
 }
 
-#[derive(Default)]
-struct Link {
-    /// What a read here costs, or `None` if none should be made.
-    cost: Option<u8>,
-    /// The last takes further reads.
-    gathered: Vec<Parcel>,
-}
+/// What a read on a server costs: twice its [`Reach`], and one more on the far side.
+type Cost = u8;
+const GONE: Cost = 2 * Reach::Gone as u8;
 
 #[derive(Default)]
 pub(crate) struct Parcels {
-    /// By the server's id.
-    links: Vec<Link>,
+    /// By the server's id, as of the last survey.
+    costs: Vec<Cost>,
+    /// By the server's id, the parcel that takes further reads. Those that take no more leave before it.
+    open: Vec<Parcel>,
+    full: Vec<(ServerId, Parcel)>,
     /// The servers for which reads have gathered.
     laden: Vec<ServerId>,
+    verbs: Vec<Verb<'static>>,
     for_owners: FxHashMap<Incarnation, Parcel>,
     sent: FxHashMap<ParcelId, Sent>,
     last: ParcelId,
@@ -131,66 +156,113 @@ impl Parcels {
         let map = host.map();
         let side = host.seat().and_then(|seat| map.side_for(seat));
         let servers = map.servers.last_key_value().map_or(0, |(id, _)| id.index() + 1);
-        self.links.resize_with(servers.max(self.links.len()), Link::default);
-        self.links.iter_mut().for_each(|link| link.cost = None);
+        self.open.resize_with(servers.max(self.open.len()), Parcel::default);
+        self.costs.clear();
+        self.costs.resize(servers, GONE);
         for (&id, row) in &map.servers {
-            let (reach, is_far) = (host.reach(id), side.is_some_and(|it| it != row.berth.side));
-            self.links[id.index()].cost =
-                (reach != Reach::Gone).then_some(2 * reach as u8 + u8::from(is_far));
+            let is_far = side.is_some_and(|it| it != row.berth.side);
+            self.costs[id.index()] = 2 * host.reach(id) as u8 + u8::from(is_far);
         }
+    }
+
+    #[inline(always)]
+    fn cost(&self, server: ServerId) -> Cost {
+        self.costs.get(server.index()).copied().unwrap_or(GONE)
+    }
+
+    /// As of the last survey.
+    pub fn reach(&self, server: ServerId) -> Reach {
+        [Reach::Prompt, Reach::Slow, Reach::Stuck, Reach::Gone][usize::from(self.cost(server) / 2)]
     }
 
     /// The replica to read. Between equals, the lowest bit of `toss` decides.
-    #[inline]
-    pub fn choose<'a>(
-        &self,
-        replicas: impl Iterator<Item = &'a Extent>,
-        toss: u32,
-    ) -> Option<Extent> {
-        let mut best = None;
-        for replica in replicas {
-            let Some(cost) = self.links.get(replica.server.index()).and_then(|link| link.cost)
-            else {
-                continue;
-            };
-            if best.is_none_or(|(least, _)| cost < least + (toss & 1) as u8) {
-                best = Some((cost, replica));
-            }
-        }
-        best.map(|(_, replica)| *replica)
+    #[inline(always)]
+    pub fn choose(&self, [one, other]: [Extent; 2], toss: u32) -> Option<Extent> {
+        let (first, second) = (self.cost(one.server), self.cost(other.server));
+        let is_other = second < first + (toss & 1) as u8;
+        let server = select_unpredictable(is_other, other.server, one.server);
+        let offset = select_unpredictable(is_other, other.offset, one.offset);
+        (first.min(second) < GONE).then_some(Extent { server, offset })
     }
 
     /// Adds reads, each an offset and a length, for a server that was surveyed.
-    #[inline]
-    pub fn read<const N: usize>(&mut self, server: ServerId, ranges: [(u64, u32); N], want: Want) {
-        let gathered = &mut self.links[server.index()].gathered;
-        if gathered.last().is_none_or(|parcel| parcel.bytes >= FULL) {
-            self.laden.extend(gathered.is_empty().then_some(server));
-            gathered.push(self.spare.pop().unwrap_or_default());
+    #[inline(always)]
+    pub fn read<const N: usize>(
+        &mut self,
+        server: ServerId,
+        ranges: [(u64, u32); N],
+        key: Key,
+        step: Step,
+    ) {
+        if !(1..FULL).contains(&self.open[server.index()].bytes) {
+            self.open_for(server);
         }
-        let parcel = gathered.last_mut().expect("one was just made");
-        let length: u32 = ranges.iter().map(|(_, length)| length).sum();
-        parcel.reads.extend(ranges.map(|(offset, length)| Verb::Read { offset, length }));
-        parcel.wants.push((want, length));
+        let (parcel, mut length) = (&mut self.open[server.index()], 0);
+        for range in ranges {
+            parcel.reads.push(range);
+            length += range.1;
+        }
+        parcel.wants.push(Want { key, step, length });
+        claim(parcel.wants.as_ptr_range().end.wrapping_byte_add(AHEAD), 1);
+        claim(parcel.reads.as_ptr_range().end.wrapping_byte_add(AHEAD), 1);
         parcel.bytes += length as usize;
         self.bytes += length as usize;
     }
 
-    /// Asks an owner where a key is, or with no fingerprint only for a reply.
+    /// The bytes of the results that a surveyed server is about to be asked for.
+    pub fn gathered(&self, server: ServerId) -> usize {
+        let full = self.full.iter().filter(|(to, _)| *to == server).map(|(_, parcel)| parcel.bytes);
+        full.sum::<usize>() + self.open[server.index()].bytes
+    }
+
+    #[cold]
+    fn open_for(&mut self, server: ServerId) {
+        let spare = self.spare.pop().unwrap_or_default();
+        claim(spare.wants.as_ptr(), AHEAD);
+        claim(spare.reads.as_ptr(), AHEAD);
+        match std::mem::replace(&mut self.open[server.index()], spare) {
+            Parcel { bytes: 0, .. } => self.laden.push(server),
+            full => self.full.push((server, full)),
+        }
+    }
+
+    /// Asks an owner where a key is, or only for a reply if it has granted that.
     #[inline]
-    pub fn ask(&mut self, owner: Incarnation, key: Key, of: Option<Fingerprint>) {
+    pub fn ask(&mut self, owner: Incarnation, key: Key, is_granted: bool) {
         let parcel =
             self.for_owners.entry(owner).or_insert_with(|| self.spare.pop().unwrap_or_default());
-        let Some(of) = of else { return parcel.wants.push((Want::Silence(key), 0)) };
-        parcel.fingerprints.extend_from_slice(&of.0.to_le_bytes());
-        parcel.wants.push((Want::Location(key), location::BYTES as u32));
+        if is_granted {
+            return parcel.wants.push(Want { key, step: Step::Silence, length: 0 });
+        }
+        parcel.fingerprints.extend_from_slice(&key.of.0.to_le_bytes());
+        parcel.wants.push(Want { key, step: Step::Location, length: location::BYTES as u32 });
         parcel.bytes += location::BYTES;
         self.bytes += location::BYTES;
     }
 
+    /// Asks an owner at once for the tags in some buckets, unless it is late with an earlier reply.
+    pub fn ask_for_tags(
+        &mut self,
+        host: &mut impl Host,
+        owner: Incarnation,
+        shard: ShardId,
+        buckets: Range<u32>,
+    ) -> bool {
+        self.last.0 += 1;
+        let is_sent = self.is_overdue(owner) != Some(true)
+            && host.ask(owner, &Message::Tags(self.last.0, shard, buckets));
+        if is_sent {
+            let mut parcel = self.spare.pop().unwrap_or_default();
+            parcel.wants.push(Want { key: Key::NONE, step: Step::Tags(shard), length: 0 });
+            let (to, at) = (Source::Owner(owner), host.now());
+            self.sent.insert(self.last, Sent { to, at, was_last_resort: false, parcel });
+        }
+        is_sent
+    }
+
     /// Changes the steward's bypass word after the read that was just added for this server.
     pub fn bypass(&mut self, server: ServerId, steward: Incarnation) {
-        let parcel = self.links[server.index()].gathered.last_mut().expect("a read was added");
+        let parcel = &mut self.open[server.index()];
         let word = region::bypass(steward.0);
         if !parcel.bypassed.contains(&word) {
             parcel.bypassed.push(word);
@@ -204,7 +276,8 @@ impl Parcels {
     }
 
     pub fn call(&mut self, owner: Incarnation) {
-        self.for_owners.entry(owner).or_default().wants.push((Want::Presence, 0));
+        let want = Want { key: Key::NONE, step: Step::Presence, length: 0 };
+        self.for_owners.entry(owner).or_default().wants.push(want);
     }
 
     pub fn has_gathered(&self) -> bool {
@@ -223,17 +296,26 @@ impl Parcels {
         })
     }
 
+    /// How long the latest server and the latest owner have kept keys waiting.
+    pub fn longest_waits(&self, now: Moment) -> [Duration; 2] {
+        let mut longest = [Duration::ZERO; 2];
+        for sent in self.sent.values().filter(|sent| !sent.parcel.wants.is_empty()) {
+            let of_kind = &mut longest[usize::from(matches!(sent.to, Source::Owner(_)))];
+            *of_kind = (now - sent.at).max(*of_kind);
+        }
+        longest
+    }
+
     /// Sends all that has gathered, and returns the number of links. What the host refuses is added to `lost`.
-    pub fn send(&mut self, host: &mut impl Host, lost: &mut Vec<(Want, u32)>) -> usize {
+    pub fn send(&mut self, host: &mut impl Host, lost: &mut Vec<Want>) -> usize {
         let links = self.laden.len() + self.for_owners.len();
         let mut send = |to, parcel: Parcel| {
             self.last.0 += 1;
             let is_sent = match to {
-                Source::Server(server) if !parcel.bypassed.is_empty() => {
-                    parcel.send_with_words(host, server, self.last)
+                Source::Server(server) => parcel.send(host, (server, self.last), &mut self.verbs),
+                Source::Owner(owner) => {
+                    host.ask(owner, &Message::Locate(self.last.0, &parcel.fingerprints))
                 }
-                Source::Server(server) => host.send(server, &parcel.reads, self.last),
-                Source::Owner(owner) => host.ask(owner, &parcel.fingerprints, self.last),
             };
             if is_sent {
                 let was_last_resort =
@@ -244,9 +326,9 @@ impl Parcels {
                 lost.extend(parcel.wants);
             }
         };
+        self.full.drain(..).for_each(|(server, parcel)| send(Source::Server(server), parcel));
         for server in self.laden.drain(..) {
-            let gathered = self.links[server.index()].gathered.drain(..);
-            gathered.for_each(|parcel| send(Source::Server(server), parcel));
+            send(Source::Server(server), std::mem::take(&mut self.open[server.index()]));
         }
         self.for_owners.drain().for_each(|(owner, parcel)| send(Source::Owner(owner), parcel));
         links
@@ -275,7 +357,7 @@ impl Parcels {
 
     /// Stops waiting for the servers that have stopped, and for the owners that have had their `patience`.
     /// What they owe is added to `lost`.
-    pub fn give_up(&mut self, host: &impl Host, patience: Duration, lost: &mut Vec<(Want, u32)>) {
+    pub fn give_up(&mut self, host: &impl Host, patience: Duration, lost: &mut Vec<Want>) {
         let awaited = self.sent.values_mut().filter(|sent| !sent.parcel.wants.is_empty());
         for Sent { to, at, was_last_resort, parcel } in awaited {
             let gives_up = match *to {
@@ -302,11 +384,11 @@ mod tests {
     /// A server's thread may stop between the two writes, and the second would undo another reader's.
     #[test]
     fn a_parcel_writes_a_shared_bypass_word_once() {
-        let mut parcels = Parcels { links: vec![Link::default()], ..Parcels::default() };
-        parcels.read(ServerId(0), [(0, 8)], Want::Watermarks);
+        let mut parcels = Parcels { open: vec![Parcel::default()], ..Parcels::default() };
+        parcels.read(ServerId(0), [(0, 8)], Key::NONE, Step::Watermarks);
         for steward in [1, 2, 17] {
             parcels.bypass(ServerId(0), Incarnation(steward));
         }
-        assert_eq!(parcels.links[0].gathered[0].bypassed.len(), 2);
+        assert_eq!(parcels.open[0].bypassed.len(), 2);
     }
 }

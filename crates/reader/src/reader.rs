@@ -2,25 +2,21 @@
 
 use hotshard_format::ids::{Incarnation, ShardId};
 use hotshard_format::time::Moment;
-use rustc_hash::FxHashMap;
-use slab::Slab;
+use hotshard_map::Map;
 
-use crate::batch::{Batch, Claim, Key, Way};
-use crate::circles::CheckNumber;
-use crate::lookup::{Lookup, Means};
+use crate::ahead::{self, STRIDE};
+use crate::atlas::Atlas;
+use crate::batch::{Batches, Key, Way};
+use crate::lookup::Means;
 use crate::parcels::{Source, Want};
 use crate::routes::Routes;
-use crate::waiting::{SHALLOW, Waiting};
-use crate::{Copies, Host, Lookups, Pace, ParcelId, Route, ahead};
+use crate::spills::Spills;
+use crate::steps::Steps;
+use crate::waiting::{SHALLOW, Waiter, Waiting};
+use crate::{Copies, Heat, Host, Lookups, Pace, ParcelId, Route};
 
-/// The keys that begin between two looks at the window.
-const STRIDE: usize = 32;
-/// The claims of a batch with more keys are not kept for their memory.
-const MOST_SPARE: usize = 256;
 /// The bytes of large values that copies give in one round.
 const MOST_COPIED: usize = 8 << 20;
-/// One lookup in this many counts towards its shard's heat. It is prime, so as not to keep step with batches.
-const HEAT_SAMPLE: usize = 31;
 
 /// A batch that the reader is done with. If it has open keys and time left, it is for the node.
 #[derive(Debug)]
@@ -49,9 +45,23 @@ pub struct Held {
     pub batches: usize,
     pub shallow: usize,
     pub deep: usize,
+    /// The batches with several keys.
+    several: usize,
 }
 
 impl Held {
+    fn add(&mut self, lookups: &Lookups) {
+        self.batches += 1;
+        *self.of(lookups) += lookups.len();
+        self.several += usize::from(lookups.len() > 1);
+    }
+
+    fn remove(&mut self, lookups: &Lookups) {
+        self.batches -= 1;
+        *self.of(lookups) -= lookups.len();
+        self.several -= usize::from(lookups.len() > 1);
+    }
+
     fn of(&mut self, lookups: &Lookups) -> &mut usize {
         if lookups.depth() > SHALLOW { &mut self.deep } else { &mut self.shallow }
     }
@@ -59,21 +69,19 @@ impl Held {
 
 pub struct Reader {
     pub held: Held,
-    batches: Slab<Batch>,
+    batches: Batches,
     waiting: Waiting,
     /// The batches that have all their results.
     unjudged: Vec<u32>,
-    /// The batches with several keys that have not left.
-    several: usize,
     /// No deadline comes before this.
     next_deadline: Moment,
+    atlas: Atlas,
     means: Means,
-    /// Requests that will have no result, with the lengths that they asked for.
-    lost: Vec<(Want, u32)>,
-    spare_claims: Vec<Vec<Claim>>,
-    next_sample: usize,
-    /// About how many lookups each shard has had that no steward saw, since the driver last took them.
-    pub heat: FxHashMap<ShardId, u32>,
+    /// The keys that are about to begin.
+    beginning: Vec<Key>,
+    /// Requests that will have no result.
+    lost: Vec<Want>,
+    pub heat: Heat,
     pub finished: Vec<Finished>,
     pub tally: Tally,
 }
@@ -89,24 +97,34 @@ impl Reader {
                 circles,
                 routes,
                 copies,
+                spills: Spills::new(memory_budget),
                 bypassed,
                 window: usize::MAX,
                 may_copy: 0,
                 found,
             },
-            batches: Slab::new(),
+            batches: Batches::default(),
             waiting: Waiting::default(),
             unjudged: Vec::new(),
             held: Held::default(),
-            several: 0,
             next_deadline: Moment::NEVER,
             lost: Vec::new(),
-            spare_claims: Vec::new(),
-            next_sample: 0,
-            heat: FxHashMap::default(),
+            atlas: Atlas::default(),
+            beginning: Vec::new(),
+            heat: Heat::default(),
             finished: Vec::new(),
             tally: Tally::default(),
         }
+    }
+
+    /// Must be told of each new map before any other call, with the shards whose rows have changed.
+    pub fn follow(&mut self, map: &Map, changed: &[ShardId]) {
+        self.atlas.follow(map, changed, |shard| self.means.spills.forget(shard));
+    }
+
+    /// Keeps its copies within what its filter leaves of this budget.
+    pub fn age(&mut self, now: Moment, budget: u64) {
+        self.means.copies.age(now, budget.saturating_sub(self.means.spills.bytes()));
     }
 
     /// Takes a batch, and finishes it by the first poll after its deadline. The map must have shards. In an
@@ -121,16 +139,16 @@ impl Reader {
         let Some(line) = self.waiting.line_for(&lookups, now, deadline) else {
             return Some(lookups);
         };
-        let mut claims = self.spare_claims.pop().unwrap_or_default();
-        claims.resize(lookups.len(), Claim::default());
-        self.held.batches += 1;
-        *self.held.of(&lookups) += lookups.len();
-        self.several += usize::from(lookups.len() > 1);
+        self.held.add(&lookups);
         self.next_deadline = self.next_deadline.min(deadline);
         line.keys += lookups.len();
-        let place = self.batches.insert(Batch::new(ticket, deadline, lookups, claims));
-        line.batches.push_back((place as u32, now));
+        line.batches.push_back(Waiter { ticket, came: now, deadline, lookups });
         None
+    }
+
+    /// While it `holds`, no key begins.
+    pub fn hold_back(&mut self, holds: bool) {
+        self.waiting.hold_back(holds);
     }
 
     pub fn copies(&self) -> &Copies {
@@ -152,7 +170,7 @@ impl Reader {
 
     /// Whether none of them has more than one key.
     pub fn has_only_singles(&self) -> bool {
-        self.several == 0
+        self.held.several == 0
     }
 
     /// Whether any of them has had a round.
@@ -188,82 +206,66 @@ impl Reader {
     /// Begins the keys that there is room for, and sends all that has gathered. Returns the number of links
     /// that it sent on.
     pub fn round(&mut self, host: &mut impl Host, pace: Pace) -> usize {
-        let means = &mut self.means;
+        self.atlas.assert_follows(host.map());
+        let unasked = self.unasked();
+        let Self { atlas, means, batches, unjudged, beginning, waiting, .. } = self;
         means.parcels.survey(host);
         means.routes.begin_round(host, &means.parcels, pace);
         (means.window, means.may_copy) = (host.window(), MOST_COPIED);
-        for (line, mut most, window) in self.waiting.turns(host.now(), means.window, pace.is_behind)
-        {
-            while let Some(&(place, _)) = line.batches.front()
-                && most > 0
-                && means.parcels.bytes < window
-            {
-                let batch = &mut self.batches[place as usize];
-                let parts = batch.begin(host, most.min(STRIDE));
-                (most, line.keys) = (most - parts.len(), line.keys - parts.len());
-                ahead::keys(host.map(), &means.copies, batch, parts.clone());
-                for part in parts {
-                    let key = Key { batch: place, part: part as u16 };
-                    Lookup::new(host, means, batch, key).and_then(|mut it| it.begin());
+        for (line, mut most, window) in waiting.turns(host.now(), means.window, pace.is_behind) {
+            let mut taken = 0;
+            while line.len() > 0 && most > 0 && means.parcels.bytes < window {
+                let mut room = most.min(STRIDE);
+                while line.len() > 0 && room > 0 {
+                    let (place, _) = *line.first.get_or_insert_with(|| {
+                        (taken % ahead::BATCHES == 0)
+                            .then(|| ahead::waiters(&line.batches, batches));
+                        taken += 1;
+                        let waiter = line.batches.pop_front().expect("the line is not empty");
+                        let came = waiter.came;
+                        (batches.insert(waiter), came)
+                    });
+                    let batch = &mut batches.all[place as usize];
+                    let count = batch.begin((host, &means.circles), (place, room), beginning);
+                    (room, most, line.keys) = (room - count, most - count, line.keys - count);
+                    if batch.begun == batch.claims.len() {
+                        line.first = None;
+                        batch.reads -= 1;
+                        unjudged.extend((batch.reads == 0).then_some(place));
+                    }
                 }
-                if batch.begun == batch.claims.len() {
-                    line.batches.pop_front();
-                    batch.reads -= 1;
-                    self.unjudged.extend((batch.reads == 0).then_some(place));
-                }
+                Steps { host, atlas, means, batches: &mut batches.all, unjudged }.begin(beginning);
+                beginning.clear();
             }
-            line.is_blocked = !line.batches.is_empty();
+            line.is_blocked = line.len() > 0;
         }
-        means.circles.read(host, &mut means.parcels);
-        means.parcels.send(host, &mut self.lost)
+        let begun = unasked - self.unasked();
+        let Means { parcels, spills, circles, window, .. } = &mut self.means;
+        if parcels.bytes < *window {
+            spills.sweep(host, &self.atlas, parcels, begun);
+        }
+        circles.read(host, parcels);
+        parcels.send(host, &mut self.lost)
     }
 
     /// Takes in a parcel's results, or none if its link broke.
     pub fn received(&mut self, host: &impl Host, id: ParcelId, results: Option<&[u8]>) {
         let Some((source, parcel)) = self.means.parcels.take(id) else { return };
         let Some(mut results) = results else { return self.lost.extend(parcel.wants) };
-        let stride = |nth| parcel.wants.chunks(ahead::STRIDE).nth(nth).unwrap_or_default();
-        (0..2).for_each(|nth| ahead::later(&self.batches, stride(nth)));
-        ahead::next(host.map(), &self.means.copies, &mut self.batches, stride(0));
-        for (nth, wants) in parcel.wants.chunks(ahead::STRIDE).enumerate() {
-            ahead::later(&self.batches, stride(nth + 2));
-            ahead::next(host.map(), &self.means.copies, &mut self.batches, stride(nth + 1));
-            for &(want, length) in wants {
-                let bytes =
-                    results.split_off(..length as usize).expect("each request has its result");
-                self.take_in(host, (want, source), bytes);
+        for wants in parcel.wants.chunks(ahead::RESULTS) {
+            ahead::results(&self.atlas, &self.means, &self.batches.all, wants);
+            for wants in wants.chunks(STRIDE) {
+                results = self.steps(host).take_in(source, wants, results);
             }
-            for nth in 0..self.means.found.len() {
-                let (key, slot) = self.means.found[nth];
-                self.step(host, key, |it| it.follow(slot));
-            }
-            self.means.found.clear();
+            self.steps(host).follow_found();
         }
         self.means.parcels.recycle(parcel);
     }
 
-    #[inline]
-    fn take_in(&mut self, host: &impl Host, (want, source): (Want, Source), bytes: &[u8]) {
-        use Source::{Owner, Server};
-        match (want, source) {
-            (Want::Home(key), Server(id)) => self.step(host, key, |it| it.home_read(id, bytes)),
-            (Want::Record(key, at), _) => self.step(host, key, |it| it.record_read(at, bytes)),
-            (Want::Cell(key, position), Server(id)) => {
-                self.step(host, key, |it| it.cell_read(id, position, bytes));
-            }
-            (Want::Overflow(key), Server(id)) => {
-                self.step(host, key, |it| it.overflow_read(id, bytes));
-            }
-            (Want::Location(key), Owner(id)) => self.step(host, key, |it| it.located(id, bytes)),
-            (Want::Silence(key), Owner(id)) => self.step(host, key, |it| it.vouched(id)),
-            (Want::Floor(check), Server(id)) => self.means.circles.heard(host, check, id, bytes),
-            (Want::Other(key, position, is_second), Server(id)) => {
-                self.step(host, key, |it| it.compared(id, (position, is_second), bytes));
-            }
-            (Want::Presence, _) => {}
-            (Want::Watermarks, _) => self.means.circles.watermarks.heard(host.map(), bytes),
-            _ => unreachable!("{want:?} is not asked of {source:?}"),
-        }
+    fn steps<'a, H: Host>(&'a mut self, host: &'a H) -> Steps<'a, H> {
+        let Self { atlas, means, batches, unjudged, .. } = self;
+        atlas.assert_follows(host.map());
+        Steps { host, atlas, means, batches: &mut batches.all, unjudged }
     }
 
     /// No more replies will come from this owner.
@@ -273,49 +275,44 @@ impl Reader {
         }
     }
 
-    /// Goes on with a key whose request has ended.
-    #[inline]
-    fn step<H: Host>(
-        &mut self,
-        host: &H,
-        key: Key,
-        next: impl FnOnce(&mut Lookup<'_, H>) -> Option<()>,
-    ) {
-        let batch = &mut self.batches[key.batch as usize];
-        batch.reads -= 1;
-        Lookup::new(host, &mut self.means, batch, key).as_mut().and_then(next);
-        self.unjudged.extend((batch.reads == 0).then_some(key.batch));
-    }
-
     /// Finishes the batches that are decided or out of time, and moves requests away from those who are late.
     pub fn poll(&mut self, host: &impl Host) {
+        self.atlas.assert_follows(host.map());
         self.means.parcels.give_up(host, self.means.routes.patience(), &mut self.lost);
         if !self.lost.is_empty() {
             self.ask_again(host);
         }
-        let now = host.now();
-        if self.next_deadline <= now {
+        if self.next_deadline <= host.now() {
             self.end_late(host);
         }
-        let mut unjudged = std::mem::take(&mut self.unjudged);
-        unjudged.retain(|&place| {
-            let batch = &mut self.batches[place as usize];
-            let mut waits = batch.waits(host.map(), &mut self.means.circles, now);
-            if batch.has_doubts(waits, &self.means.circles, now) {
-                waits |= self.means.doubt_stewards(host, batch, place);
-                if batch.reads > 0 {
-                    return false;
-                }
+        let (mut unjudged, mut kept) = (std::mem::take(&mut self.unjudged), 0);
+        for nth in 0..unjudged.len() {
+            if nth % ahead::BATCHES == 0 {
+                let next = &unjudged[nth..unjudged.len().min(nth + ahead::BATCHES)];
+                ahead::verdicts(&self.batches.all, &self.means, next);
             }
-            if !waits {
-                self.finish(host, place as usize);
-                let mut claims = self.batches.remove(place as usize).claims;
-                claims.clear();
-                self.spare_claims.extend((claims.capacity() <= MOST_SPARE).then_some(claims));
-            }
-            waits
-        });
+            unjudged[kept] = unjudged[nth];
+            kept += usize::from(self.judge(host, unjudged[nth]));
+        }
+        unjudged.truncate(kept);
         self.unjudged = unjudged;
+    }
+
+    /// Says whether the batch is to be judged again, and has neither left nor made new requests.
+    fn judge(&mut self, host: &impl Host, place: u32) -> bool {
+        let (batch, now) = (&mut self.batches.all[place as usize], host.now());
+        let mut waits = batch.waits((host.map(), &self.atlas), &mut self.means.circles, now);
+        if batch.has_doubts(waits, &self.means.circles, now) {
+            waits |= self.means.doubt_stewards(host, &self.atlas, batch, place);
+            if batch.reads > 0 {
+                return false;
+            }
+        }
+        if !waits {
+            self.finish(host, place as usize);
+            self.batches.remove(place);
+        }
+        waits
     }
 
     /// When a poll has something to do even if nothing comes in.
@@ -334,26 +331,14 @@ impl Reader {
     #[cold]
     fn ask_again(&mut self, host: &impl Host) {
         self.means.parcels.survey(host);
-        for (want, length) in std::mem::take(&mut self.lost) {
-            self.tally.repeated += 1;
-            match want {
-                Want::Home(key)
-                | Want::Cell(key, _)
-                | Want::Other(key, ..)
-                | Want::Location(key)
-                | Want::Silence(key) => {
-                    self.step(host, key, |it| it.read_home());
-                }
-                Want::Overflow(key) => self.step(host, key, |it| it.read_overflow()),
-                Want::Record(key, at) => self.step(host, key, |it| it.read_record(at, length)),
-                Want::Floor(number) => self.means.circles.lost(number),
-                Want::Watermarks | Want::Presence => {}
-            }
+        self.tally.repeated += self.lost.len() as u64;
+        for want in std::mem::take(&mut self.lost) {
+            self.steps(host).repeat(want);
         }
     }
 
     fn end_late(&mut self, host: &impl Host) {
-        let held = self.batches.iter().filter(|(_, batch)| batch.lookups.is_some());
+        let held = self.batches.all.iter().enumerate().filter(|(_, batch)| batch.lookups.is_some());
         let (mut late, mut next) = (Vec::new(), Moment::NEVER);
         for (place, batch) in held {
             if batch.deadline <= host.now() {
@@ -362,34 +347,41 @@ impl Reader {
                 next = next.min(batch.deadline);
             }
         }
+        for line in [&mut self.waiting.shallow, &mut self.waiting.deep] {
+            next = next.min(line.end_late(
+                host.now(),
+                |Waiter { ticket, deadline, lookups, .. }| {
+                    self.held.remove(&lookups);
+                    self.finished.push(Finished { ticket, deadline, lookups });
+                },
+            ));
+        }
         self.next_deadline = next;
         late.into_iter().for_each(|place| self.finish(host, place));
     }
 
     fn finish(&mut self, host: &impl Host, place: usize) {
-        let batch = &mut self.batches[place];
+        let batch = &mut self.batches.all[place];
         let Some(mut lookups) = batch.close(host, &self.means.circles) else { return };
-        self.held.batches -= 1;
-        *self.held.of(&lookups) -= lookups.len();
-        self.several -= usize::from(lookups.len() > 1);
-        self.tally.referred += lookups.unanswered() as u64 * u64::from(host.now() < batch.deadline);
+        self.held.remove(&lookups);
+        let has_time = host.now() < batch.deadline;
+        self.tally.referred += lookups.unanswered() as u64 * u64::from(has_time);
+        let mut ways = [0; 3];
         for (part, claim) in batch.claims.iter().enumerate() {
-            if claim.check == CheckNumber::default() || lookups.is_open(part) {
-                continue;
-            }
-            match claim.way {
-                Way::Copy => self.tally.by_copies += 1,
-                Way::Owner => self.tally.by_owners += 1,
-                Way::Table => {
-                    self.tally.by_tables += 1;
-                    self.next_sample = self.next_sample.checked_sub(1).unwrap_or_else(|| {
-                        let shard = lookups.fingerprint(part, &host.map().settings).shard();
-                        *self.heat.entry(shard).or_default() += HEAT_SAMPLE as u32;
-                        HEAT_SAMPLE - 1
-                    });
-                }
+            if claim.is_made() && (lookups.unanswered() == 0 || !lookups.is_open(part)) {
+                ways[claim.way as usize] += 1;
             }
         }
+        self.tally.by_tables += ways[Way::Table as usize];
+        self.tally.by_owners += ways[Way::Owner as usize];
+        self.tally.by_copies += ways[Way::Copy as usize];
+        self.heat.note(batch.claims.len(), |part| {
+            // An open key goes on to its steward, which counts it, unless its time is up.
+            let claim = &batch.claims[part];
+            let ends_here = if lookups.is_open(part) { !has_time } else { claim.is_made() };
+            (ends_here && !claim.is_told)
+                .then(|| lookups.fingerprint(part, &host.map().settings).shard())
+        });
         self.finished.push(Finished { ticket: batch.ticket, deadline: batch.deadline, lookups });
     }
 }

@@ -12,10 +12,13 @@ use rustc_hash::FxHashMap;
 use crate::Host;
 use crate::parcels::Parcels;
 
-/// A round in which only the servers are late adds this much to the share of owners that are asked.
-const STEP: f32 = 1.0 / 32.0;
-/// A round in which nobody is late takes this part of a step back.
-const CALM: f32 = 1.0 / 32.0;
+/// A round in which the servers are late and the owners far quicker adds this much to the share of owners that are asked, and any other
+/// takes it back. Rounds are paced so that a few are late anyway, so it rises only if pacing cannot relieve the servers.
+const STEP: f32 = 1.0 / 64.0;
+/// It falls this far, so that a server's short stall moves no lookup.
+const LEAST_SHARE: f32 = -0.5;
+/// Under a load that fills the servers nobody is prompt, so it is enough that the owners are this many times as quick.
+const LEAD: u32 = 2;
 /// Fewer keys for each owner and round would cost more in frames than they save in reads.
 const KEYS_FOR_FRAME: f32 = 12.0;
 /// An owner may take this many times as long as a prompt server, and at least this long.
@@ -28,7 +31,7 @@ pub enum Route {
     #[default]
     Auto,
     Table,
-    /// At the owner, unless it has stopped.
+    /// At the owner, unless its reply is overdue.
     Owner,
 }
 
@@ -61,6 +64,8 @@ pub(crate) struct Routes {
     /// The stewards that this round has met, and the number of their keys.
     met: FxHashMap<Incarnation, Steward>,
     keys: usize,
+    /// The recent means for a round.
+    keys_for_round: f32,
     keys_for_steward: f32,
     /// The owners whose replies are overdue.
     overdue: Vec<Incarnation>,
@@ -68,35 +73,30 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub fn new(route: Route) -> Self {
-        Self { route, ..Self::default() }
+        Self { route, share: LEAST_SHARE, ..Self::default() }
     }
 
     /// How long a key waits for an owner before it tries a table.
     pub fn patience(&self) -> Duration {
-        let times = if self.route == Route::Owner { PATIENCE.0 } else { 1 };
-        (self.allowed * PATIENCE.0).max(PATIENCE.1) * times
+        (self.allowed * PATIENCE.0).max(PATIENCE.1)
     }
 
     pub fn begin_round(&mut self, host: &impl Host, parcels: &Parcels, pace: Pace) {
         if !self.met.is_empty() {
-            let keys = std::mem::take(&mut self.keys) as f32 / self.met.len() as f32;
-            self.keys_for_steward += (keys - self.keys_for_steward) * STEP;
+            let keys = std::mem::take(&mut self.keys) as f32;
+            self.keys_for_round += (keys - self.keys_for_round) * STEP;
+            self.keys_for_steward += (keys / self.met.len() as f32 - self.keys_for_steward) * STEP;
         }
         self.allowed = pace.allowed;
         self.met.clear();
         self.overdue.clear();
-        let mut are_nodes_late = pace.is_late;
-        for (owner, asked, is_awaited) in parcels.owed_by_owners() {
-            are_nodes_late |= is_awaited && host.looked() - asked > pace.allowed;
+        for (owner, _, is_awaited) in parcels.owed_by_owners() {
             self.overdue.extend((!is_awaited).then_some(owner));
         }
-        let steps = match (pace.are_servers_late, are_nodes_late) {
-            _ if self.keys_for_steward < KEYS_FOR_FRAME => -1.0,
-            (true, false) => 1.0,
-            (_, true) => -1.0,
-            _ => -CALM,
-        };
-        self.share = (self.share + steps * STEP).clamp(0.0, 1.0);
+        let [servers, owners] = parcels.longest_waits(host.looked());
+        let gains = pace.are_servers_late && owners <= pace.allowed.max(servers / LEAD);
+        let step = if gains && self.keys_for_steward >= KEYS_FOR_FRAME { STEP } else { -STEP };
+        self.share = (self.share + step).clamp(LEAST_SHARE, 1.0);
     }
 
     /// Whether the steward is evicted, or its reply was overdue when the round began.
@@ -105,19 +105,24 @@ impl Routes {
         self.overdue.contains(&id) || host.seat_of(id).is_none()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn meet(&mut self, host: &impl Host, id: Incarnation) -> Steward {
         self.keys += 1;
-        *self.met.entry(id).or_insert_with(|| {
-            let seats = host.seat().zip(host.seat_of(id)).filter(|_| !self.overdue.contains(&id));
-            let is_chosen = seats.is_some_and(|(own, seat)| match self.route {
-                // Its own index saves a round trip, which counts while there is little else to do.
-                Route::Auto if own == seat && self.keys_for_steward < KEYS_FOR_FRAME => true,
-                Route::Auto => turn(own, seat) < self.share,
-                route => route == Route::Owner,
-            });
-            Steward { lease: host.lease(id), is_there: seats.is_some(), is_chosen }
-        })
+        self.met.get(&id).copied().unwrap_or_else(|| self.meet_first(host, id))
+    }
+
+    #[inline(never)]
+    fn meet_first(&mut self, host: &impl Host, id: Incarnation) -> Steward {
+        let seats = host.seat().zip(host.seat_of(id)).filter(|_| !self.overdue.contains(&id));
+        let is_chosen = seats.is_some_and(|(own, seat)| match self.route {
+            // Its own index saves a round trip, which counts while there is little else to do.
+            Route::Auto if own == seat && self.keys_for_round < KEYS_FOR_FRAME => true,
+            Route::Auto => turn(own, seat) < self.share,
+            route => route == Route::Owner,
+        });
+        let steward = Steward { lease: host.lease(id), is_there: seats.is_some(), is_chosen };
+        self.met.insert(id, steward);
+        steward
     }
 }
 

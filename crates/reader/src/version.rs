@@ -1,7 +1,8 @@
 //! Which of two answers for one key is the later.
 
 use hotshard_format::slot::Slot;
-use hotshard_map::Shard;
+
+use crate::atlas::Row;
 
 /// The version of the slot that an answer came from, below the low bits of its shard's epoch. The default says nothing.
 ///
@@ -12,9 +13,9 @@ pub struct Version(pub u64);
 impl Version {
     /// Each slot of a former pool format counts for itself, and a key may change its slot.
     #[inline]
-    pub(crate) fn of(slot: Slot, shard: &Shard) -> Self {
-        let bits = shard.epoch.0 << Slot::VERSION_BITS | slot.version();
-        if shard.tables.is_former() { Self::default() } else { Self(bits) }
+    pub(crate) fn of(slot: Slot, row: &Row) -> Self {
+        let bits = u64::from(row.epoch) << Slot::VERSION_BITS | slot.version();
+        row.geometry().map_or(Self::default(), |_| Self(bits))
     }
 
     /// The later of the two, if that can be told.

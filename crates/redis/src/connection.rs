@@ -192,6 +192,9 @@ impl Connection {
         if !self.starved && !self.schedule.has_room() {
             self.waiting.held(now);
         }
+        if self.waiting.is_behind(now) {
+            self.schedule.fall_behind();
+        }
     }
 
     /// The second half of a turn: writes once.

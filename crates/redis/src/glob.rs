@@ -49,9 +49,16 @@ impl Glob {
 
     /// Whether all of `text` matches.
     pub fn matches(&self, text: &[u8]) -> bool {
-        let words = self.stars.len();
-        // A bit for each count of elements that can have taken the text so far.
-        let mut reached = vec![0u64; words];
+        match self.stars.len() {
+            1 => self.matches_with(text, &mut [0]),
+            words => self.matches_with(text, &mut vec![0; words]),
+        }
+    }
+
+    /// `reached` gets a bit for each count of elements that can have taken the text so far.
+    #[inline(always)]
+    fn matches_with(&self, text: &[u8], reached: &mut [u64]) -> bool {
+        let words = reached.len();
         reached[0] = 1;
         for &byte in text {
             let takers = &self.takers[usize::from(byte) * words..][..words];

@@ -23,6 +23,7 @@ mod commands;
 mod config;
 mod connection;
 mod delivery;
+mod driving;
 mod event_loop;
 mod glob;
 mod input;

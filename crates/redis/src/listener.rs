@@ -56,9 +56,6 @@ impl Listener {
         }
         let (socket, _) = self.tcp.accept()?;
         socket.set_nodelay(true)?;
-        // BBR, where it is the default, would pace a reply out over milliseconds. A host that
-        // does not allow Reno is served all the same.
-        _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         let Some(config) = &self.tls else { return Ok(Stream::Tcp(socket)) };
         let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
@@ -76,6 +73,9 @@ impl Drop for Listener {
 
 fn bind_tcp(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = TcpListener::bind(address)?;
+    // A connection that begins with BBR, where that is the default, has its replies paced out for good.
+    // A host that does not allow Reno is served all the same.
+    _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
     SockRef::from(&socket).listen(BACKLOG)?;
     Ok(socket)
 }

@@ -15,6 +15,8 @@ const LEAST: Duration = Duration::from_millis(150);
 /// A write that has waited for longer may be refused.
 pub const LONGEST_WAIT: Duration =
     REQUEST_LIMIT.saturating_sub(LEAST).saturating_sub(LEAST_WRITE_TIME);
+/// A socket that has not been emptied for this long gets commands faster than they are taken.
+const BEHIND: Duration = Duration::from_millis(20);
 
 /// When the jobs of a command must end.
 #[derive(Clone, Copy)]
@@ -51,6 +53,11 @@ impl Waiting {
     /// The schedule has no room for the next command.
     pub fn held(&mut self, now: Instant) {
         self.held_since.get_or_insert(now);
+    }
+
+    /// Whether it is the port, and not the client, that sets the pace of the commands.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        self.held_since.is_some() || self.unread_since.is_some_and(|since| now - since >= BEHIND)
     }
 
     /// The node has stood still for `pause`, and has commands or `unread` bytes from before.
@@ -107,6 +114,18 @@ mod tests {
             now += Duration::from_millis(*wait);
         }
         (waiting.deadlines(now).read - start).as_millis()
+    }
+
+    #[test]
+    fn a_port_is_behind_while_its_schedule_is_full_or_the_socket_stays_so() {
+        let (now, mut waiting) = (Instant::now(), Waiting::default());
+        waiting.readable(true, now);
+        assert!(!waiting.is_behind(now) && waiting.is_behind(now + BEHIND));
+        waiting.readable(false, now);
+        waiting.held(now);
+        assert!(waiting.is_behind(now));
+        waiting.deadlines(now);
+        assert!(!waiting.is_behind(now + BEHIND));
     }
 
     #[test]

@@ -7,6 +7,7 @@ pub mod handshake;
 mod identity;
 pub mod prefetch;
 pub mod region;
+pub mod ring;
 pub mod verb;
 
 pub use identity::{Identity, Role};

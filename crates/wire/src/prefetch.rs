@@ -22,6 +22,31 @@ pub fn prefetch_at(address: *const u8) {
     let _ = address;
 }
 
+/// Starts to load the lines at scattered addresses.
+///
+/// A hint for a page that the processor has to look up holds back what follows it, and only those overlap that
+/// are a few hundred instructions apart. So all addresses are worked out first.
+#[inline(always)]
+pub fn prefetch_each<const N: usize>(mut addresses: impl Iterator<Item = [*const u8; N]>) {
+    loop {
+        let (mut burst, mut count) = ([[std::ptr::null(); N]; 32], 0);
+        for (place, next) in burst.iter_mut().zip(&mut addresses) {
+            (*place, count) = (next, count + 1);
+        }
+        burst[..count].as_flattened().iter().for_each(|&address| prefetch_at(address));
+        if count < burst.len() {
+            return;
+        }
+    }
+}
+
+/// The addresses of a value's first and last byte, for [`prefetch_each`].
+#[inline(always)]
+pub fn ends<T: ?Sized>(value: &T) -> [*const u8; 2] {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    [start, start.wrapping_add(size_of_val(value).saturating_sub(1))]
+}
+
 /// Starts to load every cache line of `bytes` bytes from `start`.
 #[inline(always)]
 pub fn prefetch_span(start: *const u8, bytes: usize) {
@@ -58,4 +83,13 @@ pub fn claim<T>(start: *const T, bytes: usize) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = (start, bytes);
+}
+
+/// Keeps ahead of a buffer that is filled in small pieces, the last of which had `added` bytes.
+#[inline]
+pub fn claim_next(buffer: &Vec<u8>, added: usize) {
+    const AHEAD: usize = 1024;
+    if added <= AHEAD && buffer.len() + AHEAD <= buffer.capacity() {
+        claim(buffer.as_ptr().wrapping_add(buffer.len() + AHEAD - added), added);
+    }
 }

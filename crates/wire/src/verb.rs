@@ -40,10 +40,10 @@ impl<'a> Verb<'a> {
             Self::Swap { .. } => SWAP,
         };
         let (offset, length) = self.range();
-        let mut head = [code; HEAD];
-        head[1..9].copy_from_slice(&offset.to_le_bytes());
-        head[9..].copy_from_slice(&length.to_le_bytes());
-        out.extend_from_slice(&head);
+        // Put together in an array, the head would be loaded across its stores, which stalls.
+        out.push(code);
+        out.extend_from_slice(&offset.to_le_bytes());
+        out.extend_from_slice(&length.to_le_bytes());
         match self {
             Self::Read { .. } => {}
             Self::Write { bytes, .. } => out.extend_from_slice(bytes),

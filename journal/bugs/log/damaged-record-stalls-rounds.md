@@ -28,4 +28,4 @@ The spared segment's other records are still moved, but its room is not freed un
 Seed 883 with `--damage` failed with "shards have no steward". A log was damaged in both replicas, and one of their servers was cut from every node. The recovery waited for it, as it must: it cannot know that the other replica is damaged too.
 The check now leaves out the shards of a steward whose tail is undecided and who has an open segment with one replica on a server that is down, and damage past the trimmed offset in the other. It reads that from the server's bytes.
 
-The seed then fails at a later check, "a node was evicted because links healed". The recovery ends just as the server returns, when the leader knows of no fit member, so its shards go to nodes that are still cut off, and those are evicted. That is not fixed.
+The seed then fails at a later check, "a node was evicted because links healed". The recovery ends just as the server returns, when the leader knows of no fit member, so its shards go to nodes that are still cut off, and those are evicted. That was [fixed later](../placement/tangled-cuts-settle-late.md).

@@ -29,6 +29,25 @@ the steward was recovered through A, and others now write through A and a third 
 
 The third is what we would build if a wrong answer in that case were thought better than the wait. We did not think so.
 
+[The floor](../../design/lookups/floors-and-watermarks.md) changes nothing in this. A circle of B alone would take one line, but it is the first option again: if A returns, and B and a node die, that node's keys wait until B is restarted or removed.
+
+## Why no other design can do it
+
+Date: 2027-01-09
+
+The case still gives a p50 of 36.8 ms, against 0.2 ms with no pause or with three servers. We looked for a sixth option, and found an argument that there is none. It uses three things that hold today.
+
+1. No read depends on a clock.
+2. The cluster can do without any one server and any nodes that are out of reach. With a third server added, it then takes writes on their shards.
+3. Adding a server is no promise that another has stopped. Only removing one is.
+
+Suppose that a lookup is answered within 10 ms while A is paused. Since it began, its node has heard only from B and from nodes.
+Now take another run, which is the same up to that lookup. In it B and all those nodes are frozen and cut off. A new node and a server C join, and by (2) a put of the key is acknowledged on A and C.
+The frozen hosts wake, and the lookup begins. By (1) and (3) nothing that they can hear in 10 ms differs from the first run, so they give the old value.
+
+To record B as the only witness, however early, changes nothing in this. It only says which of the three is given up. The cheapest is (2): writes would wait until B is back or removed, and removing it throws away the second replica of everything.
+A third server avoids the wait and costs no promise, so the row stays.
+
 ## The test
 
 `tools/known-issues/cases/reads_wait_for_coordinators.py` is expected to fail.

@@ -1,4 +1,4 @@
-# Cleaning and repair got updates refused on links with room (open)
+# Cleaning and repair got updates refused on links with room
 
 Date: 2027-01-07
 
@@ -27,7 +27,7 @@ Bounding it only while writes wait gave none there, but the simulator, at 4 MB/s
 
 `repair_refuses_no_update_on_links_with_room` in `tools/sim/tests/simulate/links.rs` fails on the old code. The tester's case, at 20 MB/s, had no refusal in three runs.
 
-## What is open
+## What stayed open
 
 The case `updates_refused_without_fault`, at 20 MB/s, no longer shows it. Three more runs, after [relocations were counted apart from expiry](../log/expiry-starves-cleaning.md), each refused none of about 24,000 overwrites
 while 16,000 to 18,000 records were relocated. The links were about a third full.
@@ -42,6 +42,24 @@ The case at 20 MB/s was removed, since it showed nothing.
 On 2027-01-08 a change of placement failed seed 1, in the closing deletes. Those were a fault of the test: 10 MB at once is an overload on these links, which the store may refuse.
 The simulator now sends as many at once as a link carries in a quarter of a second, and any refusal still fails the run. Then 2 of the first 160 seeds failed, both under the steady load, and none of 80 to 103.
 So the test that was expected to fail became `cleaning_seldom_refuses_an_update`, which allows 2 failures in those 24 where it allowed 12.
+
+## The rest of it
+
+A [smaller first window](../../design/log/cleaning-inventory.md#slow-links) left refusals only under 3 MB/s. With [the shared pace](../../design/log/cleaning-trickle.md), none of 32 seeds failed at 2.5 MB/s,
+but the pool still ran out of room at times, which excuses a refusal.
+
+The cause was hedged appends. On such links another node's burst silences a server for two round trips, and each steward may then append 1 MiB a second again. That fills the links, and is dead from the start.
+An append now leaves a server only after a silence of eight times the other links' usual queueing, and at most 200 ms (0e228e22). Links with no queue hedge as before.
+
+| 6 seeds at 2 MB/s | Relocations | Maps with no room |
+|---|---|---|
+| As it was | 12,190 | 531 |
+| A lower least pace | 10,727 | 251 |
+| No hedge before 150 ms | 10,319 | 0 |
+| Eight times the queueing (chosen; no other factor was tried) | 10,338 | 0 |
+
+In 32 seeds at 2.5 MB/s, relocations fell from 79,085 to 59,331, and maps with no room from 15 to none. At 2 MB/s, eight seeds refused no write while cleaning ran, though one failed in its closing read of 10 MB.
+At 1.7 MB/s, which writes and relocations about fill, 924 were refused. The test at 2.5 MB/s now allows no failure. The change was not timed on fast links with queues, where an append waits longer for a server that has died.
 
 ## Cost
 

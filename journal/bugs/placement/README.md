@@ -8,6 +8,7 @@ These bugs are about which node holds which shard, and which nodes stay when lin
 | [healed-link-moves-the-lead](healed-link-moves-the-lead.md) | 2027-01-07 | A link that healed moved the lead, and got a node evicted. |
 | [leader-cut-from-one-server](leader-cut-from-one-server.md) | 2027-01-07 | A server could not be added or stopped while only the leader was cut from it. |
 | [long-packets-dropped](long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
-| [one-cut-link-evicts](one-cut-link-evicts.md) | 2027-01-07 | One cut link between two stewards evicts one of them (open). |
+| [one-cut-link-evicts](one-cut-link-evicts.md) | 2027-01-07 | One cut link between two stewards evicted one of them. |
 | [overlapping-cuts-stall](overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stalled a shard for over 2 s. |
-| [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts can settle late, or evict a node as they heal (open). |
+| [ownership-stands-still](ownership-stands-still.md) | 2027-01-09 | Hot shards stayed pooled at low rates, or when their lookups timed out. |
+| [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts could settle late, or evict a node as they healed. |

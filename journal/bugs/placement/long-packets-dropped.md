@@ -43,3 +43,21 @@ under one leader and under changing ones. A test of the handshake cuts each dire
 
 Each new link carries 12 KiB each way, and no further round trip. A node that was really killed twice within 30 s waits 5 s for shards. A node that has never been evicted
 still gets work until its links stall, which costs its shards one stall of under 2 s.
+
+## The wrong end was evicted
+
+Added on 2027-01-09. The scenario once had three evictions, the first of them a healthy node's. A short copy of its first half showed that in 4 runs of 66 on two older builds, and in none of 40 on e447b085.
+
+**A wrong guess.** We thought that the other links had not yet carried a long packet. 51fd12d1 sends 12 KiB on each of a node's links once one is cut. That left half of the runs with a link unreported, and was taken out.
+
+**The cause.** With a stream stalled one way, the sender's later frames left as datagrams. The receiver dropped them as out of order, but counted them as signs of life, and reported nothing.
+With only one link reported, the coordinators cannot tell which end is at fault. Such a datagram no longer counts.
+
+| Build | Runs of 12 in which all four links were reported before the eviction | The last of them after the first, ms |
+|---|---|---|
+| Before | 5 | 10 to 369 |
+| Long pings | 6 | 2 to 104 |
+| **The fix** | 12 | 0 to 101 |
+| Both | 12 | 0 to 19 |
+
+Its test is `datagrams_that_overtake_a_stalled_stream_do_not_keep_its_link_alive`.

@@ -1,4 +1,4 @@
-# One cut link between two stewards evicts one of them (open)
+# One cut link between two stewards evicts one of them
 
 Date: 2027-01-07
 
@@ -15,13 +15,9 @@ and eviction is the only way in which it is made to.
 
 ## The fix
 
-None was built. The steward could be asked to hand its shards over, as it does when it stops, and be evicted only if it does not. But its writes in flight to the other node must still be decided, which only a recovery does.
-A hand-over that fails would also come on top of the wait, and [two cuts in a row](overlapping-cuts-stall.md) leave no time for that.
+At first none was built. A hand-over alone leaves the writes in flight undecided, and one that fails would come on top of the wait, for which [two cuts in a row](overlapping-cuts-stall.md) leave no time.
+A day later, [a relay](../../design/placement/relays.md) answered both.
 
-## The test
+## The tests
 
-The case `one_cut_link_evicts` is expected to fail.
-
-## The cost
-
-None yet.
+The scenario `one-cut-link`, and `one_cut_link_costs_no_caller_an_error_however_long_it_lasts` in the simulator.

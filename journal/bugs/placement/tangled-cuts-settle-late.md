@@ -1,4 +1,4 @@
-# Tangled cuts can settle late, or evict a node as they heal (open)
+# Tangled cuts can settle late, or evict a node as they heal
 
 Date: 2027-01-07
 
@@ -18,13 +18,11 @@ In seed 883 a recovery waits for a server that is cut from every node. It ends a
 
 ## The fix
 
-None was tried.
+As the links healed, the nodes that had been cut off reached that server first, and so became the group. All of them were still on trial, so nobody was fit, and with no fit member the shards were dealt to all.
+The members of the last group now stand in while no steward is fit, as they already did while there was no group.
+
+The late settling has not shown since [repair copies segments](../../design/space/twins.md#what-it-changed-in-the-tests). Nothing was changed for it.
 
 ## The tests
 
-`those_cuts_always_settle_in_time` and `a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted` in the simulator are expected to fail.
-The first has passed since [repair copies segments](../../design/space/twins.md#what-it-changed-in-the-tests).
-
-## The cost
-
-None yet.
+`those_cuts_always_settle_in_time` and `a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted` in the simulator.

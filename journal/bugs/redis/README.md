@@ -16,3 +16,5 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [slow-reader-closed](slow-reader-closed.md) | 2027-01-07 | A client that read slowly but steadily was closed. |
 | [stalled-key-costs-hs-mget](stalled-key-costs-hs-mget.md) | 2027-01-07 | One stalled key cost `HS.MGET` its healthy keys. |
 | [stop-drops-replies](stop-drops-replies.md) | 2027-01-07 | A node that was asked to stop dropped replies. |
+| [merged-writes-miss-the-feed](merged-writes-miss-the-feed.md) | 2027-01-08 | Pipelined increments and puts of one key were missing from the ledger's feed. |
+| [live-writes-taken-for-bulk](live-writes-taken-for-bulk.md) | 2027-01-09 | Live writes that had once filled the window were taken for bulk, and fell 20 s behind. |

@@ -4,17 +4,14 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 
 | Entry | Date | Subject |
 |---|---|---|
-| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. |
-| [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value (partly open). |
-| [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one (partly open). |
-| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away (partly open). |
-| [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value. |
-| [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. |
+| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. Replaced by [bequests](../../design/tables/bequests.md). |
+| [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value. Replaced by [converting-tables](../../design/tables/converting-tables.md). |
+| [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. Replaced by [checked-cells](../../design/tables/checked-cells.md). |
 | [slots-had-no-check](slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
 | [thawed-steward-ruins-slots](thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
 | [thawed-write-back-replaces-damage](thawed-write-back-replaces-damage.md) | 2027-01-07 | A thawed steward could put an old slot over its heir's damaged one. |
-| [two-flips-stop-puts](two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts. |
-| [unreadable-slot-stops-puts](unreadable-slot-stops-puts.md) | 2027-01-07 | One unreadable slot and an absent server stopped all puts (partly open). |
+| [two-flips-stop-puts](two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts. Replaced by [checked-cells](../../design/tables/checked-cells.md). |
+| [unreadable-slot-stops-puts](unreadable-slot-stops-puts.md) | 2027-01-07 | One unreadable slot and an absent server stopped all puts. |
 | [upgrade-refuses-keys-that-exist](upgrade-refuses-keys-that-exist.md) | 2027-01-07 | An upgrade with a memory server down refuses keys (open). |
 | [zeroed-slots](zeroed-slots.md) | 2027-01-07 | Slots that turned to zeros made their keys absent. |
 | [zeros-before-the-walk-ends](zeros-before-the-walk-ends.md) | 2027-01-07 | Zeros in a new cluster's table made keys absent while the other server was away. |

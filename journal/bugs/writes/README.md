@@ -7,7 +7,7 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [expired-keys-stay-after-a-move](expired-keys-stay-after-a-move.md) | 2027-01-07 | Expired keys stayed for very long after a move. |
 | [first-writes-refused](first-writes-refused.md) | 2027-01-07 | On a loaded machine, a node's first writes were sometimes refused. |
 | [hidden-limits-of-transactions](hidden-limits-of-transactions.md) | 2027-01-07 | Transactions within the stated limits were refused. |
-| [ids-refused-after-a-move](ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds (partly open). |
+| [ids-refused-after-a-move](ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds. |
 | [put-believed-a-records-flags](put-believed-a-records-flags.md) | 2027-01-07 | A put believed a record's flags, and dropped its ids. |
 | [repeat-after-loss](repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
 | [repeat-in-a-full-pool](repeat-in-a-full-pool.md) | 2027-01-07 | In a full pool, a repeated spend inside a transaction got `OOM`. |
@@ -16,3 +16,5 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [transaction-on-a-large-hash](transaction-on-a-large-hash.md) | 2027-01-07 | A transaction on a large hash was never applied. |
 | [unknown-after-a-node-dies](unknown-after-a-node-dies.md) | 2027-01-07 | Other nodes' writes ended as UNKNOWN when a node died. |
 | [refund-with-the-spends-id](refund-with-the-spends-id.md) | 2027-01-08 | A refund with its spend's id succeeded and refunded nothing. |
+| [giver-kept-ids-for-each-move](giver-kept-ids-for-each-move.md) | 2027-01-09 | A giver kept a shard's ids once for each move. |
+| [writes-wait-for-a-silent-reader](writes-wait-for-a-silent-reader.md) | 2027-01-09 | After a table grew, its writes waited 20 ms for a paused node. |

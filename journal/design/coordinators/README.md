@@ -8,3 +8,4 @@ These decisions are about the coordinators, their restarts and their replacement
 | [coordinator-restarts](coordinator-restarts.md) | 2027-01-06 | How many others a restarted coordinator must hear from. Partly replaced by [restart-with-one-down](../../bugs/coordinators/restart-with-one-down.md). |
 | [full-map](full-map.md) | 2027-01-05 | How real coordinators carry a map of the full size. |
 | [rules-in-full](rules-in-full.md) | 2027-01-08 | The full rules for votes, stamps and takeovers in 0.4.0, with their limits. |
+| [many-members-and-segments](many-members-and-segments.md) | 2027-01-08 | What grows with 400 nodes and 4 billion keys. |

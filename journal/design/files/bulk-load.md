@@ -1,5 +1,7 @@
 # Loading a million keys a second, after checking the whole file
 
+> Partly replaced by [parallel-parsing](parallel-parsing.md). A checked file is now parsed on several threads too.
+
 Date: 2027-01-05
 
 A load has two aims that pull apart. It should store 1M keys a second on 10 nodes and 3 memory

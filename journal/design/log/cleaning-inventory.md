@@ -43,7 +43,7 @@ The node was saturated, and so small a pool has not reached a steady state and h
 | Packed trailers (0cd8844e) | 92,000 | 0.82 | 4.11 | |
 | All | 75,000 | 1.14 | 5.64 | |
 
-- **Groups** take a relocation from 3.2 verbs to 2.55. Its time was not measured apart from a put's, so the aim of 0.4 µs is not shown, and on this machine it is surely missed.
+- **Groups** take a relocation from 3.2 verbs to 2.55. Its time was not measured apart from a put's, so the aim of 0.4 µs is not shown, and on the test host it is surely missed.
 - **Lists** save the walk, but that row flatters them. A walk now also fills the inventory, at 33 ns for a slot where it took 11 in all. Keeping the inventory takes about 0.11 µs for each change.
 - **Trailers** fell from about 45 bytes for a put to under 22. The model says that this saves 0.15 relocations. These runs are too noisy to show it.
   Giving trailers segments of their own would save the rest, but would double the appends and change recovery.

@@ -2,6 +2,8 @@
 
 > Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). Each lookup also waits for a proof, so it has more hops than are counted here.
 
+> Replaced by [reader](reader.md). A node now reads the table itself.
+
 Date: 2027-01-05
 
 ## The problem

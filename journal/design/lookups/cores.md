@@ -1,5 +1,7 @@
 # What each core does
 
+> Partly replaced by [one-thread](one-thread.md). The library now chooses which thread runs the node.
+
 Date: 2027-01-05
 
 ## The problem

@@ -1,5 +1,7 @@
 # The node's design, and what it rejects
 
+> Partly replaced by [floors-and-watermarks](floors-and-watermarks.md). A lookup no longer needs its steward.
+
 Date: 2027-01-05
 
 ## The problem

@@ -1,5 +1,7 @@
 # One member, several threads
 
+> Replaced by [reader](reader.md). A node has one thread again.
+
 Date: 2027-01-06
 
 ## The problem

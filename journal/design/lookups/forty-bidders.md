@@ -77,4 +77,4 @@ Sixteen callers or fewer with one key each now never gather. Eight clients made 
 ## What is left
 
 With overload shed, full shape answered 6.4M lookups/s within 40 ms, so the passing rate is bound by latency and not by work. A cold lookup is woken six times, and Valkey's twice.
-Three times Valkey's rate would be over 10M, where the generators alone take 9 of the 25 cores that this machine gives. A steward on several cores would allow fewer than ten stewards, and is the next thing to build.
+Three times Valkey's rate would be over 10M, where the generators alone take 9 of the 25 cores that the test host gives. A steward on several cores would allow fewer than ten stewards, and is the next thing to build.

@@ -2,6 +2,8 @@
 
 > Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). A copy counts only once its steward has vouched for it, and a write no longer waits for sharers.
 
+> Partly replaced by [reader](reader.md). A reader keeps its own copies, and checks them against the slot.
+
 Date: 2027-01-05
 
 ## The problem

@@ -237,7 +237,7 @@ That looked like a loss against f067bfe, so we went on.
 | Only the rides, switched inside one cluster | 1.7, 2.8, 3.1, 2.3, 2.3 | 2.0, 2.0, 3.4, 1.9, 1.8, 2,007 |
 | Only the engine's sleep, plain builds | 81, 4.7, 5.5, 26 | 25, 9.1, 2.9, 4.0 |
 
-In all, f067bfe passed 4M in 11 runs of 16 and 5717e1c in 6. Neither change shows a cost by itself, and 4M is just where this host passes or fails by chance. But a small loss is not ruled out, and
+In all, f067bfe passed 4M in 11 runs of 16 and 5717e1c in 6. Neither change shows a cost by itself, and 4M is just where the test host passes or fails by chance. But a small loss is not ruled out, and
 the two guided builds also had different training runs. A quiet host would settle it.
 
 ### A bulk load on that host
@@ -251,7 +251,7 @@ about double the writes. Three remedies were tried at 2M, one run of 25 s each.
 | The loader kept to spare cores | 2.08 | 2.1 | 1.1, 1.6, 1.6 |
 | A load of 1M keys at 50,000 a second | 2.22 | 2.8 | 1.2, 1.5, 2.1 |
 
-None passed. The load adds up to half a millisecond, and this host leaves less than that under the limit. On the quiet host d411970 passed at 7M.
+None passed. The load adds up to half a millisecond, and that host leaves less than that under the limit. On the quiet host d411970 passed at 7M.
 
 ## The shifting workloads on 5717e1c
 

@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 The [reader](reader.md) was right before it was fast. With 40 bidders on 32 cores, its first version missed a p99 of 10 ms at 1M lookups a second, and collapsed from 5M.
-After these trials one run passed 3M, but [three later ones](../../../docs/performance.md) failed it and passed 2M. The trials are runs of 3 s, mostly single ones, with equal memory on every node, so they show directions and no more. Latencies are the p50 and p99 in ms.
+After these trials one run passed 3M, but [three later ones](../../measurements/figures-with-the-reader.md) failed it and passed 2M. The trials are runs of 3 s, mostly single ones, with equal memory on every node, so they show directions and no more. Latencies are the p50 and p99 in ms.
 
 | Version, with 10M keys | At 1M | At 3M |
 |---|---|---|

@@ -8,4 +8,5 @@ These decisions are about what waits and what is refused when there is too much 
 | [bulk-yields](bulk-yields.md) | 2027-01-06 | How bulk writes are recognised, and where they wait. Partly replaced by [backlog](backlog.md). |
 | [shedding](shedding.md) | 2027-01-06 | How whole auctions are refused so that the others end in time. |
 | [backlog](backlog.md) | 2027-01-08 | Why deep pipelines collapsed, when bulk writes yield now, and which of the origin's queues became one. |
+| [saturation](saturation.md) | 2027-01-08 | Why a starved cluster collapsed, and why its rounds are now short. |
 | [bounds](bounds.md) | 2027-01-08 | Every bound on a queue, a window or memory in 0.4.0. |

@@ -18,7 +18,7 @@ and no healthy process is given up.
 | The values of those jobs, with what waits for them on their connections | 128 MiB. What is left of their allowances goes back to the port. | Once the steward is out of reach, the batches that keep the most end with the answers that they have. | `origin/stalled.rs` |
 | Requests that are tried again, and those past a batch's first 512 | 256 in a round, or as many as it starts | The rest follow 0.5 ms later. Lookups whose steward is out of reach are not tried. | `origin/backlog.rs` |
 | Lookups under way, once queues have taken a third of the batches' time for 30 ms | A window that shrinks until the queues are shorter | A batch is refused at once. If that lasts 250 ms, live writes are refused in the same proportion. Bulk writes [yield at their stewards](#bulk-writes). | `origin/shedding.rs` |
-| Jobs that one poll starts | Fewer while the node's steward is behind | They queue, so that a slow node serves its shards first. | `origin/admission.rs` |
+| Jobs that one poll starts | Fewer while the node's steward is behind. While the pool's round trips queue for 10 ms, 512 keys and 64 small writes. | They queue, so that a slow node serves its shards first. | `origin/admission.rs` |
 | The work of one turn, between which the lease is renewed | 10 ms, or 32 MiB gone through | Key queues wait for the next turn. Lookups that would copy a large value stop at half, and are sent again. | `turn.rs` |
 | Steps of key queues that go through 16 KiB or more | 8 MiB at once | They take turns, and lighter steps pass them. A write that is still waiting 50 ms before its limit is refused. | `steward/write/key_queue.rs` |
 | One atomic list | 100 ms | Nothing of it is applied, and it is sent again. | `steward/write/apply/` |
@@ -29,13 +29,14 @@ and no healthy process is given up.
 | Relocations under way | What ended in the last 50 ms, or a quarter of that while writes wait. What the free space calls for gets more. | Cleaning and repair slow down. | `steward/upkeep/share.rs` |
 | Reads on a link to a memory server | What was answered in the last 25 ms | New lookups wait. | `channel/window.rs` |
 | A steward's appends | What was committed in the last 50 ms | Writes wait. If over 32 keys do, they are refused after 250 ms. | `steward/write/key_queue.rs` |
+| Writes that wait for a steward's thread | 250 ms, and 100 ms in the inbox once a line has overflowed | They are refused, unless only a few wait. | `steward/write/inbox.rs`, `steward/write/key_queue.rs` |
 | Writes on a link to a steward | 256 KiB that is unconfirmed for 100 ms | New writes are refused. | `channel/session/` |
 | Reads sent again to the other replica | A 32nd of the bytes read | The read stays where it is. | `channel/pool/` |
 
 A write that has been held up is refused once it is overdue, which is 500 to 850 ms before its deadline. It then ends as `TRYAGAIN` and not as `UNKNOWN`.
 Its *limit* is its deadline on the steward's clock.
 A steward also refuses a write that has less time left than three times the longest queue at a memory server, or six times for a large record, up to 900 ms.
-Once it has refused a write for want of room in the log, it lets none wait there over 100 ms, or over 250 ms behind its key. The others then have the time to outlast a failover.
+Once it has refused a write for want of room in the log, it lets none wait there over 100 ms, or over 250 ms in all. An origin that has had a refusal in the last second sends none that has waited 100 ms. The others then have the time to outlast a failover.
 
 ## Memory
 
@@ -118,6 +119,7 @@ The port's buffers are not part of the node's `--memory`.
 - Connections that wait for a node that is down may hold 128 MiB together. Past that, those that hold most get `TRYAGAIN` for that node's keys at once.
 - The results behind unfinished writes of their connections share 128 MiB of that room. Without room, a read starts once the write has ended.
 - While reads wait for room, clients that have read nothing for 1 s are closed, starting with the one that holds most.
+- A connection has 2,048 short writes under way, and up to 16,384 more [if it has a pace](../../bugs/redis/live-writes-taken-for-bulk.md).
 - With unread commands, all buffers take at most 512 MiB. Past that, the connections with the largest are closed.
 - A client that is closed gets the reason as its last reply, unless over 2 MiB are left of the reply that it is getting. The code is `UNKNOWN` if commands that have no reply may have run, and otherwise `ERR`.
 

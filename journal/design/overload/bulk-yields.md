@@ -1,5 +1,7 @@
 # Making bulk writes yield
 
+> Partly replaced by [backlog](backlog.md), which says when bulk writes yield now.
+
 Date: 2027-01-06
 
 **The problem.** In `rewrite`, some bidders rewrite all features as fast as they can. Their writes shared one queue with the live updates at the origin, and

@@ -13,4 +13,5 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [racks-and-sides](racks-and-sides.md) | 2027-01-08 | How replicas are kept in different racks and on different sides. |
 | [late-parts](late-parts.md) | 2027-01-08 | How a slow server, node or disk is found, and why the cluster does without it. |
+| [relays](relays.md) | 2027-01-08 | Why a third node carries the frames of a cut link, and one end still gives up its shards. |
 | [thresholds](thresholds.md) | 2027-01-08 | The exact rules for evictions, the group, lateness, the planner and the lead in 0.4.0. |

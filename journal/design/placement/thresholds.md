@@ -43,7 +43,7 @@ The streams of `dump` and `load` are *guests*, and have no say in either step. A
 
 A member that stays outside is evicted if it holds shards or cannot confirm barriers. That takes 350 ms if it is cut from a node, 500 ms if from coordinators, 550 ms if from the pool,
 and 700 ms if from too few servers to stall its shards. So a cut stalls a shard for under 1 s, and a second cut at its next steward leaves the sum under 2 s. Its next incarnation gets no duty until it fits in again,
-for 500 ms if it was cut from coordinators, so it is evicted only once. Meanwhile it serves the keys that it can reach. Nobody is evicted for a link to a node that, while left out, regained a peer in the last 900 ms. A stall at either end also silences a link, so a node that was lately stalled gets more time. A group that works is given up for a better one
+for 500 ms if it was cut from coordinators, so it is evicted only once. Meanwhile it serves the keys that it can reach. A link gets up to 900 ms if its other end, while left out, has just regained a peer. A stall at either end also silences a link, so a node that was lately stalled gets more time. A group that works is given up for a better one
 only after the better one has lasted for 1.4 s. Once repair has emptied a server that the group does without, a second server may be given up
 to admit more nodes, and that can evict members once more.
 
@@ -88,7 +88,7 @@ A node sends a frame to each steward that its requests touch, so fewer stewards 
 
 - A steward dies, drains, is left out of the group or turns slow.
 - The stewards' budgets, less the largest, are under four thirds of the index.
-- The stewards stay over 70% busy for 3 s while the reserves are under half of that. A quarter more are then called.
+- The stewards stay over 70% busy for 3 s while the reserves are under half of that, or clearly less busy while writes are refused. A quarter more are then called.
 
 The set of stewards never shrinks by itself.
 

@@ -68,6 +68,30 @@ The 76 s came from the mark that a key's ids may be lost. A restore gives the id
 
 Nothing tells a value from an old dump from a newer live one. A flag on loaded records was considered, but a dump can also be newer than a stopped ledger. So `load` leaves a ledger's keys out of a dump from an earlier era, and `restore --replace` is for the case where it could not know.
 
+### With bidders running
+
+`restore` takes an absent key for a lost one, and a present key for a newer one. A check found that a plain `INCRBY` after `accept-loss` made a lost budget of 100 into one of 5, which `restore` then kept. `SET NX` did the same, and a delete during the restore was undone.
+
+| Option | Verdict |
+|---|---|
+| `restore` accepts the loss itself. | The keys must be absent before they can be stored, so the window only gets shorter. |
+| `restore` adds the ledger's balance to the new one. | The increment's reply was wrong already, and `SET NX` has no sum. |
+| Refuse for the minute in which ids are refused. | An operator may take longer. |
+| **The map lists the ledgers' prefixes until they are restored.** | Chosen. The steward tries each write, and takes back one that makes or removes such a key, unless it is a plain `SET`. |
+
+Trying the write needs no list of commands, so a new one cannot be forgotten. The price is a flag for the operator whose ledger is gone. Reads still find a lost key absent, since that is what accepting means.
+
+### A value that outlived its ids
+
+A key may lose an old chunk of ids and keep its record. Its steward's filter still tells new ids from lost ones, but an heir has no such filter, and refused every new id for a minute after the restore. It could not know that the ledger had all the lost ones.
+
+A flag for the whole restore fails, because losing two servers nearly always gives the feed a gap at its very end. Counting fails, because the restore also gives back ids that had been forgotten. Equal balances prove nothing after a refund.
+But a key's ids lie in the feed's order, so one id that both have vouches for all before it. That is the receipt. It is stored as an id, so it moves and ages with the others, and it names its era, so it says nothing of a later loss.
+An id that was given back gets another end than its original. Otherwise a second run of a restore from a ledger that is behind would find its own id at the end of the list, and vouch for everything.
+
+As built, the restore's last list names the key's newest id before any gap, and the steward stores the receipt if the key still has that very entry.
+Passing over the marks of lost ids is safe only where the value was lost too, since the ledger may lack the last spends. A key that has lost only chunks takes an id if its steward's filter is from before the loss, and does not have that id.
+
 ## What was measured
 
 Commit a9439d90 ran with and without `bench --ledger` in turn, three times each, with 10 nodes and 3 memory servers on 24 cores of an idle AMD EPYC. The host took 0.4 to 5.1 s from each run of a minute.

@@ -40,6 +40,9 @@ Each clock may be 10% off in rate, so a holder uses only four fifths of any leas
 A reader whose clock stood still shows the steward no lapsed lease. But each proof reads a memory server's clock, and the steward adds what its own has missed
 before it takes the request up (`channel/missed_time.rs`). A node that has missed 50 ms, or whose wall clock leaps ahead, also asks the coordinators for its lease anew.
 
+A write's time may be up while its result is known and its tail is still being replayed. Its origin then reports that result only if it has raised a floor word in every circle to a map with that tail (`origin/orphans.rs`).
+A reader that finds such a word believes none of that steward's tables.
+
 ### Ids
 
 A key's newest ids are stored in its record with their replies, so they are replicated, moved and recovered with it. When a busy key has gathered

@@ -9,5 +9,8 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [redis-read-order](redis-read-order.md) | 2027-01-06 | How pipelined reads of one key stay in order. Partly replaced by [redis-versions](redis-versions.md). |
 | [redis-parts](redis-parts.md) | 2027-01-06 | Why a large `MSET` ended as `UNKNOWN` with no fault, and how merged puts lost a value. |
 | [redis-bytes](redis-bytes.md) | 2027-01-06 | How the bytes that the Redis port holds are bounded. |
-| [redis-versions](redis-versions.md) | 2027-01-08 | What the port costs for each key, and how versions spare it a second lookup. |
+| [redis-versions](redis-versions.md) | 2027-01-08 | What the port costs for each key, and how versions spare it a second lookup. Partly replaced by [beside-valkey](beside-valkey.md). |
+| [beside-valkey](beside-valkey.md) | 2027-01-08 | What kept `auction` through the port behind Valkey Cluster, and how to split the cores. |
+| [lone-commands](lone-commands.md) | 2027-01-08 | The wake-ups that a client who waits for each reply paid for. |
 | [slow-clients](slow-clients.md) | 2027-01-08 | When a slow client is closed, how it is told, and what probes are answered. |
+| [reads-in-line](reads-in-line.md) | 2027-01-08 | Why a pipeline that read and wrote one key took a round trip for each command. |

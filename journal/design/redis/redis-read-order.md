@@ -1,5 +1,7 @@
 # Keeping pipelined reads of one key in order
 
+> Partly replaced by [redis-versions](redis-versions.md). Versions now spare the port a second lookup.
+
 Date: 2027-01-06
 
 ## The problem

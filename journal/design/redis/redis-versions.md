@@ -1,5 +1,7 @@
 # What the port costs, and ordering its reads by versions
 
+> Partly replaced by [beside-valkey](beside-valkey.md). A read that found the older version now mostly gets the newer answer, and does not run again.
+
 Date: 2027-01-08
 
 ## The port's own work

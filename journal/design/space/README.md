@@ -9,4 +9,7 @@ These decisions are about free room in the pool, and what happens when it runs s
 | [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
 | [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |
 | [twins](twins.md) | 2027-01-08 | How repair and drains copy whole segments, on any node. |
+| [repair-yields](repair-yields.md) | 2027-01-09 | What an auction waits for during a repair. |
+| [repair-needs-room](repair-needs-room.md) | 2027-01-09 | Why repair is no faster, and what each faster way costs. |
+| [repair-and-round-trips](repair-and-round-trips.md) | 2027-01-09 | Why repair slows down when threads wake late. |
 | [levels-and-paces](levels-and-paces.md) | 2027-01-08 | The exact levels of free space, and the paces of cleaning and repair, in 0.4.0. |

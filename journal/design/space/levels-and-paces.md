@@ -15,7 +15,7 @@ A steward fills separate segments with hot keys' records, with other new records
 ### The inventory
 
 A steward knows both from its *inventory*, which follows each change that it publishes (`steward/log/inventory.rs`). For each MiB of a segment, that has a count of the live bytes and a list of the live records.
-The lists take about 17 bytes for a key. If memory is short, the densest segments go without, since they are cleaned last.
+The lists take about 15 bytes for a key. If memory is short, the densest segments go without, since they are cleaned last.
 
 The inventory may hold too much, but never too little. So a shard is clean once the victims' lists are done. A steward *walks* an index only in these cases (`steward/upkeep/clean.rs`).
 
@@ -23,7 +23,7 @@ The inventory may hold too much, but never too little. So a shard is clean once 
 |---|---|
 | A shard has come since the last round. | That shard |
 | A victim has live records and no list. | All shards |
-| Over a 32nd of the inventory belongs to shards that have left. In a shortage, or in a round with no victims, any of it does. | All shards |
+| Over a twelfth of the inventory belongs to shards that have left. In a full pool, in a round with no victims, or in a shortage if the index is small, any of it does. | All shards |
 | A shard has damaged slots, former tables or lost tables, or a loss is being accepted. | All shards, in each round |
 
 Neighbouring records are read together, and each is logged again if its slot still points at it (`steward/upkeep/moves.rs`). A key has one change in the log at a time, so a later write has the higher version.
@@ -52,6 +52,7 @@ These are the levels in segments, for N nodes that have an index budget and a po
 | Low mark | The reserve, plus 1.25 times the lead |
 
 The pool is never `Full` while a table is stale, while fewer than two servers are usable, or in the first 3 s after a server goes down.
+Nor is a crowded one whose live data should fit, within 75 s of when ids last filled a segment.
 
 Cleaning needs slack, so growth stops before the reserve is reached. The *ceiling* for live data is 90% of the room that is left
 beside the reserve and each steward's three open segments. Nodes that are away may come back, so an nth node counts for as long as the cluster had that many, from 15 s to an hour, and those of `--nodes` always do (`tenure.rs`).
@@ -99,13 +100,13 @@ Ids may take half of the budget at most, and only what the index leaves. The met
 
 ## Pace
 
-The map shows the *headroom*, which is the number of free segments above the reserve. Each steward paces its part of a round to end when two thirds of the
-headroom that the round began with is used, and speeds up if it falls behind. Cleaning so follows the rate of writes, and under load each
+The map shows the *headroom*, which is the number of free segments above the reserve. Each steward paces its part of a round to end when half of the
+headroom that the round began with is used, or up to two thirds if the victims are dense, and speeds up if it falls behind. Cleaning so follows the rate of writes, and under load each
 round begins as the last one ends (`map/src/pacer.rs`, `steward/upkeep/effort.rs`).
 
 | Pace of one steward | Records of 400 bytes a second | MiB a second of large records |
 |---|---|---|
-| The least | 31,000 | 32 |
+| The least. In a round for space all stewards share it, unless the round would then take over 2 s. | 31,000 | 32 |
 | Making room for repair, by the time that requests leave | 62,000 to 500,000 | 64 to 512 |
 | The least while puts wait | 500,000 | 512 |
 | The most | 2,000,000 | 2,048 |
@@ -113,7 +114,11 @@ round begins as the last one ends (`map/src/pacer.rs`, `steward/upkeep/effort.rs
 These paces hold while the links have room. The relocations under way are bounded by what ended in the last 50 ms, and have a quarter of that while writes wait
 for the log, or half if the free space calls for it (`steward/upkeep/share.rs`). The bound is at least what clients stored in that time, from 48 to 128 KiB.
 
-Nothing is freed until the slowest steward is done. A dead or overloaded node can therefore make puts wait once the headroom is used.
+Cleaning that the free space calls for may also have what its pace moves during one relocation, counted as at most 250 ms. That is two to six times what clients store.
+Five relocations' time is taken off the time for a round's work, up to two thirds of it.
+
+A steward is *late* once more of its work is left than of the headroom, at the earliest with half of the headroom left and at the latest with a quarter. It then walks before it moves, and says every 100 ms which victims it has emptied.
+If all stewards that are not done are late, the round [ends early](../log/cleaning-late-stewards.md). That must gain a segment, or half of the round's gain if they have most of the shards.
 
 `cargo run --release -p hotshard-control --example cleaning` runs this policy against model nodes, and prints its cost at several levels of fullness.
 
@@ -128,8 +133,9 @@ since only stewards know whether the [damage](../../../docs/internals/damage.md#
 | What | Its bound |
 |---|---|
 | Copiers | Four for each server. Stewards copy only while the other members are fewer than the servers. |
+| All twins | One for every eight blocks that they may take, and at least four |
 | Twins of one copier | Eight, each read and written in pieces of 64 KiB |
-| A copier's rate, by its thread | From 1 GB/s when it is idle, down to 32 MB/s when it is 60% busy |
+| A copier's rate, by its thread | From 1 GB/s when it is idle, down to 32 MB/s when it was 60% busy in the last millisecond |
 | A copier's rate, by the links | Its share of four pieces for each server, in the time that requests queue at the source or the target |
 | Room | Above the reserve, twins leave as much again or one second of clients' writes, up to C/24. When all servers are usable and there is nothing to clean, they may go down to the deep reserve. |
 

@@ -72,6 +72,35 @@ The simulator's check of cuts looked every 100 ms for data that only a server wh
 The check then took a permitted change for a late one, so it now also looks while twins exist, with the same limit on time. `those_cuts_always_settle_in_time`, of which
 [7 seeds in 300 failed](../../bugs/placement/tangled-cuts-settle-late.md), then passed all 300, and is no longer expected to fail. We did not fix its cause, and may only have hidden it.
 
+## Auctions during a repair
+
+The scenario `repair` had a p99 of 9.5 to 11.4 ms against its 10. We drew what each core ran in the 10 ms before each late auction. In about half, a node's thread spent 5 to 7 ms in the first touch of a huge page, as its heap grew.
+In most others a node's turn was long, and a copier worked on eight twins in each.
+
+| Change | p99 in the scenario's two windows, ms | Longest time short of a replica |
+|---|---|---|
+| None | 9.5, 10.1; 10.4, 10.5; 10.6, 11.4; 9.7, 9.8 | 0.5 to 0.75 s |
+| A fifth of the rate, not kept | 7.9, 8.1 | 1.5 s |
+| A thread keeps 16 MiB of free heap touched, and a copier works on two twins at once. | 6.5, 8.3; 8.0, 6.5; 7.1, 8.0; 7.8, 10.0; 6.2, 7.1 | 0.5 to 0.75 s, and once 1.75 s |
+
+The last two were not timed apart. The 10.0 was 8.4 without the host's pauses.
+
+In a pool that is 60% live, the cost is the cleaning that makes room. We killed one of eight nodes and one of six servers on eight cores at 400,000 lookups a second, in a build with debug assertions.
+
+| The least pace of that cleaning | Auctions' p99 in the repair, ms | Repair ended after |
+|---|---|---|
+| At least twice the gentle one | 68 | 6.0 s |
+| The same, and twins leave a second's puts of room | 36 | 6.0 s |
+| The gentle one | 22 | 9.6 s |
+| The gentle one, and twins leave that room | 18 | 6.8 s |
+| The gentle one while requests come densely (chosen, on a faster version) | 22, 15 | 6.2, 7.2 s |
+
+No run had an `UNKNOWN`, or a failed request from 2 s after the kill. **The limit on latency is still missed.** Twins take the headroom while a round runs, and the round then hurries, at up to 500,000 relocations a second.
+Leaving more room helped, but we did not keep it. Under steady puts the free space may never rise that far, and repair would then starve.
+
+In a roomy pool the limit holds. `heavy-repair` overloads eight cores before its fault, so we ran it there at 360,000 requests a second. Three runs had a p99 of 4.7 to 5.7 ms in the repair,
+and no refused write. Two had 0.02% and 0.05% of keys late, where it allows none.
+
 ## Not settled
 
 - No run shows the latency through a repair at 80% of the passing rate, or the coordinators' load at the full size. `cargo run --release -p hotshard-control --example full_size` prints the second.

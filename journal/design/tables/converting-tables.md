@@ -79,3 +79,31 @@ The test has its case back. In 1,000 runs with misplaced bytes and many deletes,
 
 A rebuild logs no position, and a batch from before it speaks of other tables. So only a segment that is younger than the tables counts, and the second row had hardly any.
 That part stays open, as a known issue. It costs a key only if one of its slots is wiped, and it has not been written or cleaned since its table last grew.
+
+## Damage to both tables
+
+A third check copied two cells over the next two unused ones in one table, put noise opposite the second copy, and deleted the keys. One came back on the real programs. There were two holes.
+
+| Hole | Now |
+|---|---|
+| The second copy stood in for the noise, and so made the first look like a wiped slot's true twin. | It stands in only if no single run of bytes can have brought both. |
+| A slot opposite noise won unasked. | If it may be a copy, its batch is asked. It is lost if that names another position, or if none can say and its own table has it twice. |
+
+A stray copy opposite noise still wins if its table has grown since, or if the noise also covers the cell that it came from. Its bytes are then those of a true slot opposite noise.
+To refuse it would lose keys to one flipped bit, for the sake of two faults in the same 16 bytes of two servers.
+
+## Why the last two refusals stay
+
+> [Disputed slots](disputed-slots.md) replaces this section's conclusion, and the verdicts above that call a slot lost.
+
+A later attempt to remove both known issues found that no rule can. In each, two histories with one fault leave the same bytes, and the right answers differ.
+
+| Case | One history | The other |
+|---|---|---|
+| A bucket's last slot | A rebuild put key K in cell 2. Cell 1's key was overwritten twice. Cell 2 was then wiped in table B. | K was in cell 1, and that was copied over the unused cell 2 in table A. K was deleted, and another key took cell 1. |
+| A lone table | K was never stored, or was deleted and cleaned away before a rebuild. | K is live, and its cell was wiped. |
+
+The logs would tell them apart, but only while no segment with a delete has been cleaned. A dead record may outlast its delete, so finding K's record shows nothing. A scan of the logs would thus pass the simulator's short runs, and help no pool that has run for a day.
+Two cheaper signs are sound: a source that holds another key must be two versions on, and its record must be younger than the tables. They were not built, since cleaning soon gives every neighbour both.
+
+So the choice is between a refusal and a guess. Neither refusal destroys what an operator cannot get back. `accept-loss` keeps a lone table's keys, and the dump with which an upgrade begins has a doubtful slot's key just if that was live then.

@@ -15,3 +15,6 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [limits-on-time-in-ci](limits-on-time-in-ci.md) | 2027-01-08 | How CI tells a busy host from a slow store, and where the tests spend their time. |
 | [cheaper-generator](cheaper-generator.md) | 2027-01-08 | How the load generator and plain calls were made cheaper, and what is left. |
 | [checks-in-full](checks-in-full.md) | 2027-01-08 | The faults, checks, tolerances and figures of both tools in 0.4.0. |
+| [rude-callers](rude-callers.md) | 2027-01-08 | How the fault runner loads the library with callers that stall, panic and drop their calls. |
+| [ci-side-by-side](ci-side-by-side.md) | 2027-01-09 | Where CI's time went, and how its builds and tests came to run side by side. |
+| [cores-that-wake-late](cores-that-wake-late.md) | 2027-01-09 | Why timed scenarios failed on a busy host, and why their cores are kept awake. |

@@ -32,7 +32,7 @@ Runs were made in turn, and most missed their limits on latency, so the caches w
 | 220,000, 500 µs, and after has packed writes and boxed batches too | 670, 605, 505 | 557, 481, 497 |
 | The same, and after has the reader too (301d3e96) | 573, 532 | 452, 454 |
 
-**The target is missed by 0.15 µs on this machine.** We had estimated 245 ns from instructions saved, but the time is in wakes and cache misses.
+**The target is missed by 0.15 µs on the test host.** We had estimated 245 ns from instructions saved, but the time is in wakes and cache misses.
 A wake costs about 10 µs, which is 90 ns for each lookup at a cadence of 500 µs, and most of the cost at 100 µs. Comparing values that another core wrote takes about 50 ns.
 Those two are the floor. Most of the rest is the first touch of memory after a sleep, with no function over an eighth.
 Not tried: using a batch's give-up copy again, which could save 3 to 4%, and waking in step with the node's rounds.

@@ -124,7 +124,7 @@ These promises have tests of their own:
 | A spend never overdraws a budget. | `pipelined_spends_from_two_nodes_never_overdraw` |
 | A batch ends by its deadline. | `a_batch_ends_at_its_deadline_while_the_nodes_thread_is_stuck` |
 | A dump has every key. | `a_dump_taken_with_a_server_down_restores_every_key_into_a_new_cluster` |
-| One cut link evicts neither node. | The known issue `one_cut_link_evicts` |
+| One cut link evicts neither node. | The scenario `one-cut-link` |
 | Shards do not bounce, on a model. | `a_clustered_hot_set_is_spread_within_half_a_second_and_no_shard_moves_twice` |
 | Cold shards go back to the pool, on a model. | `ownership_follows_the_heat_within_the_budget` |
 

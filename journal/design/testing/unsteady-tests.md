@@ -35,3 +35,8 @@ and serves all the writes in the key's queue at once. Its effect on other keys' 
 A plain `INFO` gave its count 250 ms. With 65,536 shards the first count could miss that, and there was no earlier one to give.
 Letting each `INFO` count for the full 2 s would have had every client that reconnects to a new node ask every shard. So one count runs at a time,
 for all who wait, and goes on when they give up.
+
+## A check that came after the failover
+
+`the_check_fails_from_the_moment_that_any_process_stops` once saw `status --check` succeed with a node stopped. The logs had that node evicted, and no problem left. A failover can end within half a second,
+and a command can take that long on a busy machine, so the test was wrong to demand a failure. It now demands one unless the check's own report lacks the node.

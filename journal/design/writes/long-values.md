@@ -61,5 +61,5 @@ hotshard bench operations --sizes 375,900KB --batches 1 --each-ms 50 --valkey 12
 | `HS.INCRBY ... MAX` | 741 | | | |
 | `DBSIZE` | 690 | 22 | | |
 
-The four commands now cost about what they do on a short value, and the new writes what a `SET` does. But any lone command takes 15 to 30 times as long as Valkey's on this machine, through the library too.
+The four commands now cost about what they do on a short value, and the new writes what a `SET` does. But any lone command takes 15 to 30 times as long as Valkey's on the test host, through the library too.
 So `DBSIZE` is under two lookups, and still 30 times Valkey's time. The wait for rounds and wake-ups is now the gap that all commands share.

@@ -1,5 +1,7 @@
 # A steward's time for each write
 
+> Partly replaced by [batches-and-cycles](batches-and-cycles.md). Writes are now taken a batch at a time.
+
 Date: 2027-01-06
 
 ## The problem

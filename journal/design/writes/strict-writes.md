@@ -1,5 +1,7 @@
 # A write is final when it ends
 
+> Partly replaced by [one-running-clock](../clocks/one-running-clock.md). That has the present stamps and leases.
+
 Date: 2027-01-06
 
 ## The problem

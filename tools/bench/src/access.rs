@@ -15,6 +15,8 @@ use crate::traffic::Workload;
 /// The shares of their limits for which lookups and writes gather before they go to Valkey. Each send
 /// costs its servers a system call, and each `WAIT` a round trip to the replica.
 const VALKEY_GATHER: [f64; 2] = [0.15, 0.3];
+/// The same for hotshard's ports, whose nodes gather requests again.
+const PORT_GATHER: [f64; 2] = [0.0, 0.08];
 
 impl Load {
     pub fn dataset(&self, seed: u64, generators: u32) -> Result<Dataset> {
@@ -103,7 +105,11 @@ impl Access {
 
     /// The time between two sends on a connection for lookups, and on one for writes.
     pub fn gather(&self, limits: &Limits) -> [Duration; 2] {
-        let shares = if self.via == Via::Valkey { VALKEY_GATHER } else { [0.0; 2] };
+        let shares = match self.via {
+            Via::Library => [0.0; 2],
+            Via::Redis => PORT_GATHER,
+            Via::Valkey => VALKEY_GATHER,
+        };
         let lookups = duration(shares[0] * limits.auction_ms);
         let lookups = self.gather_us.map_or(lookups, Duration::from_micros);
         [lookups, duration(shares[1] * limits.update_ms).max(lookups)]
@@ -170,9 +176,10 @@ impl Access {
     }
 }
 
-/// The fewest addresses for each of `count` generators that load all of them equally.
-fn even_shares(addresses: &[String], count: usize) -> impl Iterator<Item = Vec<String>> {
-    let each = (1..).find(|each| (each * count).is_multiple_of(addresses.len())).unwrap_or(1);
+/// The fewest addresses for each of `count` generators that load none a tenth more than the mean.
+pub fn even_shares<T: Clone>(addresses: &[T], count: usize) -> impl Iterator<Item = Vec<T>> {
+    let is_even = |links: usize| links.next_multiple_of(addresses.len()) - links <= links / 10;
+    let each = (1..).find(|each| is_even(each * count)).unwrap_or(1);
     let mut addresses = addresses.iter().cloned().cycle();
     (0..count).map(move |_| addresses.by_ref().take(each).collect())
 }
@@ -190,5 +197,6 @@ mod tests {
         assert_eq!(shares("ab", 4), ["a", "b", "a", "b"]);
         assert_eq!(shares("abcd", 2), ["ab", "cd"]);
         assert_eq!(shares("abcdef", 4), ["abc", "def", "abc", "def"]);
+        assert_eq!(shares("abc", 11).join(" "), "a b c a b c a b c a b");
     }
 }

@@ -184,7 +184,7 @@ pub struct Access {
     /// Memory budget of each node [default: its share of 20% of the data]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     pub node_memory: Option<u64>,
-    /// The most threads for each node that takes requests [default: the node's own]
+    /// Has no effect: a node works on one thread
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
     /// How to call the library [default: drive on a single core, else pipeline]
@@ -225,7 +225,7 @@ pub struct Shape {
     /// Shards [default: 1024, unless the workload says]
     #[arg(long)]
     pub shards: Option<u32>,
-    /// Have a ledger follow the budgets, on the cores of the coordinators
+    /// Have a ledger follow the budgets, on a core of its own if there are enough
     #[arg(long)]
     pub ledger: bool,
     /// Size of a log segment
@@ -259,8 +259,8 @@ pub struct Shape {
     /// Valkey's io-threads, for each primary
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub io_threads: u32,
-    /// Cores that Valkey's processes share [default: one for each of their threads]. Through the
-    /// library with too few cores, those that the memory servers have to themselves [default: up to a fifth]
+    /// Cores that Valkey's processes share [default: one for each of their threads]. For
+    /// hotshard with too few cores, those that the memory servers have to themselves [default: up to a fifth]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub server_cores: Option<u32>,
 }

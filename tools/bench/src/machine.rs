@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use procfs::process::{Process, Stat};
 use procfs::{CpuInfo, Current, Meminfo};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 /// The CPUs that this thread may use.
 pub fn cpus() -> Result<Vec<usize>> {
@@ -15,9 +15,23 @@ pub fn cpus() -> Result<Vec<usize>> {
 
 /// Confines this thread, and the threads and processes that it starts from now on.
 pub fn pin(cpus: &[usize]) -> Result<()> {
+    pin_thread(None, cpus)
+}
+
+/// Confines all threads of a process.
+pub fn pin_process(pid: u32, cpus: &[usize]) -> Result<()> {
+    for task in Process::new(pid as i32)?.tasks()?.flatten() {
+        let pinned = pin_thread(Pid::from_raw(task.tid), cpus);
+        // A thread may have ended meanwhile.
+        pinned.or_else(|error| task.stat().map_or(Ok(()), |_| Err(error)))?;
+    }
+    Ok(())
+}
+
+fn pin_thread(thread: Option<Pid>, cpus: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cpus.iter().for_each(|&cpu| set.set(cpu));
-    Ok(sched_setaffinity(None, &set)?)
+    Ok(sched_setaffinity(thread, &set)?)
 }
 
 /// What the host and this process's control groups leave.

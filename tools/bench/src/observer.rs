@@ -14,6 +14,8 @@ use crate::rig::sizes;
 
 /// How often the progress of a repair is read.
 const REPAIR_TICKS: usize = 2;
+/// A pool with this many bytes free, and one part in this many, cleans only the segments that moves leave nearly empty.
+const ROOMY: (u64, u64) = (8 << 30, 25);
 
 /// How much a repair had left to do at one time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,13 +51,15 @@ impl Observer {
         ageing: Duration,
         mut round: impl FnMut() -> Result<bool>,
     ) -> Result<f64> {
+        let mut status = self.status()?;
         // A pool that is mostly empty is not meant to wrap.
-        let roomy = self.status()?.pool_bytes / 3 > sizes::live_bytes(dataset);
+        let roomy = status.pool_bytes / 3 > sizes::live_bytes(dataset);
         let wanted = !roomy && dataset.workload.updates_per_lookup > 0.0;
         let (mut rounds, mut woken) = (0, None);
         while wanted && rounds < 3 * CHURN_ROUNDS && round()? {
             rounds += 1;
-            if self.status()?.segments_cleaned > 0 {
+            let before = std::mem::replace(&mut status, self.status()?);
+            if woken.is_some() || has_wrapped(&before, &status) {
                 let aged = woken.get_or_insert_with(Instant::now).elapsed() >= ageing;
                 if aged || rounds >= CHURN_ROUNDS {
                     break;
@@ -80,5 +84,33 @@ impl Observer {
 
     pub fn status(&self) -> Result<Status> {
         Ok(self.0.status().context("ask the coordinators")?.status)
+    }
+}
+
+/// Whether cleaning has made room between the two.
+fn has_wrapped(before: &Status, after: &Status) -> bool {
+    let free = after.pool_bytes.saturating_sub(after.pool_used_bytes);
+    after.segments_cleaned > before.segments_cleaned
+        && free < ROOMY.0.max(after.pool_bytes / ROOMY.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_segments_cleaned_in_a_large_pool_with_room_are_no_cleaner_at_work() {
+        let wraps = |all: u64, used: u64, cleaned: u64| {
+            let status = |segments_cleaned| Status {
+                segment_bytes: 4 << 20,
+                pool_bytes: all << 20,
+                pool_used_bytes: used << 20,
+                segments_cleaned,
+                ..Status::default()
+            };
+            has_wrapped(&status(55), &status(55 + cleaned))
+        };
+        assert!(!wraps(450_000, 280_000, 0) && !wraps(450_000, 280_000, 55));
+        assert!(wraps(450_000, 440_000, 1) && wraps(1000, 600, 1));
     }
 }

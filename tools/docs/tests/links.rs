@@ -105,6 +105,22 @@ fn every_entry_of_the_journal_is_in_its_folders_index_and_every_index_on_the_fro
     );
 }
 
+/// A merge keeps both versions of a row that two changes have edited.
+#[test]
+fn each_entry_has_one_row_which_says_whether_it_is_replaced() {
+    let texts = texts();
+    let is_amiss = |(path, text): &(&PathBuf, &String)| {
+        let start = format!("| [{}](", path.file_stem().unwrap().display());
+        let index = texts.get(&path.with_file_name("README.md")).map_or("", String::as_str);
+        let rows = Vec::from_iter(index.lines().filter(|row| row.starts_with(&start)));
+        let says_so = |line: &str| line.to_lowercase().contains("replaced by [");
+        let is_replaced = text.lines().any(|line| line.starts_with('>') && says_so(line));
+        rows.len() > 1 || rows.iter().any(|row| says_so(row) != is_replaced)
+    };
+    let entries = texts.iter().filter(|(path, _)| path.starts_with(top().join("journal")));
+    assert_none("rows amiss", entries.filter(is_amiss).map(|(path, _)| path.display().to_string()));
+}
+
 #[test]
 fn every_entry_that_code_names_exists() {
     let mut missing = Vec::new();

@@ -87,13 +87,15 @@ impl Pauses {
         });
         let impairments = timeline.impairments.iter().cloned().chain(unplanned);
         let windows = timeline.windows.iter();
+        let net_spans = |spans: &[Range<u64>]| spans.iter().map(|it| self.net_span(it)).collect();
         let timeline = Timeline {
             events: Vec::new(),
-            faults: timeline.faults.iter().map(|span| self.net_span(span)).collect(),
+            faults: net_spans(&timeline.faults),
             impairments: impairments
                 .map(|it| Impairment { span: self.net_span(&it.span), ..it })
                 .collect(),
             windows: windows.map(|(name, span)| (name.clone(), self.net_span(span))).collect(),
+            states: timeline.states.iter().map(|(name, spans)| (*name, net_spans(spans))).collect(),
         };
         let mut figures = if self.faults.is_empty() { watched.clone() } else { Figures::default() };
         figures.measure(&log, &timeline);
@@ -204,6 +206,18 @@ mod tests {
     #[test]
     fn a_hurried_batch_that_met_a_pause_is_left_out() {
         assert_eq!(discounted(&[(105, 108)]), [2100.0, 0.0, 2.0, 1.0].map(Some));
+    }
+
+    #[test]
+    fn a_state_is_shorter_by_the_pauses_within_it_even_after_a_long_one() {
+        let mut timeline = Timeline::default();
+        timeline.states.insert("short_ms", vec![1000 * MS..2000 * MS, 3000 * MS..4500 * MS]);
+        let short_ms = |pauses| {
+            let pauses = Pauses::new(pauses);
+            pauses.discount(&Log::default(), &timeline, &Figures::default()).get("short_ms")
+        };
+        assert_eq!(short_ms(Vec::new()), Some(2500.0));
+        assert_eq!(short_ms(vec![1980 * MS..2900 * MS, 4000 * MS..4010 * MS]), Some(2470.0));
     }
 
     #[test]

@@ -17,7 +17,11 @@ pub struct Timeline {
     pub faults: Vec<Range<u64>>,
     pub impairments: Vec<Impairment>,
     pub windows: Vec<(String, Range<u64>)>,
+    pub states: States,
 }
+
+/// The times in which the cluster was in some state, by the figure that sums them.
+pub type States = BTreeMap<&'static str, Vec<Range<u64>>>;
 
 /// A time in which a node's own clients cannot expect service. Their replies must still be right.
 #[derive(Clone)]
@@ -77,7 +81,7 @@ impl Figures {
         self.combine(name, value, |a, b| a + b);
     }
 
-    /// Adds what the clients saw.
+    /// Adds what the clients saw, and how long each state lasted.
     pub fn measure(&mut self, log: &Log, timeline: &Timeline) {
         let total = |count: fn(&Batch) -> u32| sum(&log.batches, count);
         self.add("out_of_memory", total(|batch| batch.out_of_memory));
@@ -96,6 +100,9 @@ impl Figures {
         }
         self.outages(log, timeline);
         self.pace(log);
+        for (name, spans) in &timeline.states {
+            self.add(name, millis(spans.iter().map(|span| span.end - span.start).sum()));
+        }
         if let Some(pool) = self.get("pool_bytes") {
             self.add("pool_overwrites", 2.0 * log.bytes_put as f64 / pool);
         }

@@ -4,8 +4,10 @@
 //! file says what cluster to start, what to do to it, and what limits the run's figures must meet.
 //! Every reply goes into a history, which must be linearizable whatever the scenario.
 
+mod awake;
 mod billing;
 mod clients;
+mod crew;
 mod discount;
 mod figures;
 mod host;

@@ -137,15 +137,21 @@ impl Run {
         let nodes = manifest.processes.iter().filter_map(|process| process.redis).collect();
         let password = manifest.password_file.as_deref().map(read_password).transpose()?;
         let site = self.site(nodes, password, scenario.load.clone());
-        let monitor = Monitor::start(&stage.cluster);
+        let monitor = Monitor::start(&stage.cluster, site.clone());
         let mut script = Script::new(stage, site.clone(), self.seed);
 
         // After a failed step, what was recorded until then is still checked.
         let done = clients::prepare(&site, &mut script.log).and_then(|()| {
             let billing = scenario.cluster.ledger.then(|| Billing::start(&site)).transpose()?;
             let clients = Clients::start(&site);
+            let (stage, nodes) = (&mut script.stage, scenario.cluster.embedded_nodes);
+            let embedded = clients::Embedded::start(&site, stage.cluster.manifest(), nodes)?;
+            stage.embedded_nodes = nodes;
             let done = script.run(&scenario.steps);
             script.log.merge(clients.stop());
+            script.log.merge(embedded.stop());
+            script.stage.embedded_nodes = 0;
+            script.figures.add("library_served", script.log.library_served as f64);
             done?;
             clients::audit(&site, &mut script.log)?;
             script.stage.check_alive()?;
@@ -156,7 +162,9 @@ impl Run {
             fs::write(folder.join("status.json"), format!("{status:#}"))?;
         }
         self.figures = script.figures;
-        self.figures.0.extend(monitor.stop().0);
+        let (watched, states) = monitor.stop();
+        self.figures.0.extend(watched.0);
+        script.timeline.states = states;
         script.footprints.report(&mut self.figures);
         drop(script.stage);
         if let Some(watch) = watch {
@@ -180,6 +188,12 @@ impl Run {
             timeline
                 .events
                 .push((sweep.call, format!("node-{node} took {ms} ms to reach every shard")));
+        }
+        let longest = log.batches.iter().max_by_key(|batch| batch.end - batch.call);
+        if let Some(batch) = longest.filter(|batch| batch.end - batch.call > STALL) {
+            let (kind, node, ms) = (batch.kind, batch.node, (batch.end - batch.call) / 1_000_000);
+            let what = format!("{kind:?} made the longest request, of {ms} ms, at node-{node}");
+            timeline.events.push((batch.call, what));
         }
         timeline.note_refusals(log);
         timeline.events.sort();

@@ -42,6 +42,8 @@ pub struct Scenario {
 #[serde(default, deny_unknown_fields)]
 pub struct Shape {
     pub nodes: usize,
+    /// Further nodes in the runner's own process, with rude callers of the library. No step can name them.
+    pub embedded_nodes: usize,
     pub memory_servers: usize,
     /// The processes of each role are dealt over this many racks.
     pub racks: Option<NonZeroUsize>,
@@ -63,6 +65,7 @@ impl Default for Shape {
     fn default() -> Self {
         Self {
             nodes: 4,
+            embedded_nodes: 0,
             memory_servers: 4,
             racks: None,
             memory_mib: 512,

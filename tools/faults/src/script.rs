@@ -122,6 +122,7 @@ impl Script {
 
     fn harm(&mut self, targets: &Targets, harm: Harm) -> Result<()> {
         let victims = self.stage.pick(targets, &[], &mut self.rng)?;
+        self.ambushes.retain(|(id, ..)| harm != Harm::Killed || !victims.contains(id));
         for &id in victims.iter().filter(|id| id.0 == Role::Node && harm == Harm::Paused) {
             let (mut recorder, mix) = self.site.client(id.1, Kind::Bulk);
             recorder.connect();
@@ -141,8 +142,12 @@ impl Script {
             _ => ("cut", true, true),
         };
         let longest = if matches!(step, Step::Narrow(..)) { SHORT_PACKET } else { 0 };
-        // With only some links cut, the cluster may evict a node on either side.
-        let victims = if whole { near.clone() } else { [&near[..], &far].concat() };
+        let victims = match (&near[..], &far[..]) {
+            _ if whole => near.clone(),
+            ([(Role::Node, _)], [(Role::Node, _)]) => Vec::new(),
+            // With several links cut, the cluster may evict a node on either side.
+            _ => [&near[..], &far].concat(),
+        };
         let far_names = if whole { "all".to_owned() } else { names(&far) };
         let what = format!("{verb} {} towards {far_names}", names(&near));
         self.fault(what, &victims, false, |stage| {

@@ -34,5 +34,5 @@ mod step;
 mod translate;
 
 pub use history::{History, LoadError, Options};
-pub use operation::{Action, Condition, Expiry, FINAL_AFTER, Field, Operation, Reply};
+pub use operation::{Action, Condition, Expiry, FINAL_AFTER, Field, Guard, Operation, Reply};
 pub use report::{Report, Verdict, Violation};

@@ -6,14 +6,28 @@ use std::hash::Hash;
 
 use indexmap::IndexSet;
 
+use crate::Guard;
+
 /// A value, in a form that is cheap to copy and compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Value {
     Number(i64),
+    /// The bits of a float that is not whole.
+    Fraction(u64),
     Text(u32),
     Hash(u32),
     /// Any text that no reply shows and no condition names. All of those behave alike.
     Unseen,
+}
+
+impl Value {
+    pub fn of_float(float: f64) -> Self {
+        if float.fract() == 0.0 {
+            Self::Number(float as i64)
+        } else {
+            Self::Fraction(float.to_bits())
+        }
+    }
 }
 
 /// A key cannot expire before `earliest`, and no operation called after `latest` may find it.
@@ -89,7 +103,19 @@ pub enum Verb {
     DeleteField(Value),
     IncrementField(Value, i64),
     Atomic(u32),
-    PutFields(u32, NewLife),
+    PutFields {
+        fields: u32,
+        life: NewLife,
+        exists: Option<bool>,
+        fields_exist: Option<bool>,
+    },
+    ExpireFieldIf {
+        name: Value,
+        life: NewLife,
+        guard: Guard,
+        /// The guard's verdict on two times whose bounds overlap.
+        in_doubt: bool,
+    },
     ExpireFields {
         names: u32,
         life: NewLife,
@@ -97,6 +123,11 @@ pub enum Verb {
     },
     SpendFields(u32),
     IncrementUpTo(i64, i64),
+    IncrementFloat {
+        field: Option<Value>,
+        by: Value,
+    },
+    GetLife(Option<Value>),
     /// No client's doing. It marks the time after which some optional steps cannot happen.
     Lapse,
 }
@@ -115,8 +146,30 @@ pub enum Answer {
     WrongType,
     IdReused,
     Steps(u32),
+    Sum(Value),
+    /// That of a key or a field, if it exists.
+    Life(Option<NewLife>),
     /// What nothing answers.
     Contradiction,
+}
+
+impl Answer {
+    /// Whether both can be true. A time of expiry is known only within bounds.
+    pub fn fits(self, other: Self, tables: &Tables) -> bool {
+        match (self, other) {
+            _ if self == other => true,
+            (
+                Self::Life(Some(NewLife::Set(Some(one)))),
+                Self::Life(Some(NewLife::Set(Some(other)))),
+            ) => one.earliest <= other.latest && other.earliest <= one.latest,
+            (Self::Steps(one), Self::Steps(other)) => {
+                let [one, other] = [one, other].map(|it| tables.answers.get(it));
+                one.len() == other.len()
+                    && one.iter().zip(other).all(|(one, other)| one.fits(other, tables))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// A hash's values by their names.
@@ -174,6 +227,22 @@ impl NewLife {
         };
     }
 
+    /// Whether it may replace `old`, if the bounds of the two times tell.
+    fn passes(self, guard: Guard, old: Option<Life>) -> Option<bool> {
+        let is_before = |one: Option<Life>, other: Option<Life>| match one.zip(other) {
+            Some((one, other)) if one.latest < other.earliest => Some(true),
+            Some((one, other)) => (one.earliest >= other.latest).then_some(false),
+            None => Some(one.is_some()),
+        };
+        let new = if let Self::Set(new) = self { new } else { old };
+        match guard {
+            Guard::HasNone => Some(old.is_none()),
+            Guard::HasOne => Some(old.is_some()),
+            Guard::NewIsLater => is_before(old, new),
+            Guard::NewIsSooner => is_before(new, old),
+        }
+    }
+
     fn after(self, old: State) -> Option<Life> {
         match self {
             Self::Keep => old.life,
@@ -211,9 +280,12 @@ impl Verb {
                 | Self::SetFields { .. }
                 | Self::DeleteField(_)
                 | Self::IncrementField(..)
-                | Self::PutFields(..)
+                | Self::PutFields { .. }
+                | Self::ExpireFieldIf { .. }
                 | Self::ExpireFields { .. }
                 | Self::SpendFields(_)
+                | Self::IncrementFloat { field: Some(_), .. }
+                | Self::GetLife(Some(_))
         )
     }
 
@@ -222,7 +294,7 @@ impl Verb {
         match self {
             Self::Put { test, return_old, .. } => !return_old && !matches!(test, Test::Equals(_)),
             Self::Delete { return_old } => !return_old,
-            _ => matches!(self, Self::Expire(_) | Self::Lapse),
+            _ => matches!(self, Self::Expire(_) | Self::GetLife(None) | Self::Lapse),
         }
     }
 
@@ -245,8 +317,31 @@ impl Verb {
                 fields.insert(name, Value::Number(sum));
                 Answer::Number(sum)
             }
-            Self::PutFields(given, life) => {
+            Self::IncrementFloat { field: Some(name), by } => {
+                let Some(sum) = float_sum(fields.get(&name).copied(), by) else {
+                    return (old, Answer::NotAnInteger);
+                };
+                fields.insert(name, sum);
+                Answer::Sum(sum)
+            }
+            Self::GetLife(Some(name)) => {
+                Answer::Life(fields.get(&name).map(|_| NewLife::Set(lives.get(&name).copied())))
+            }
+            Self::ExpireFieldIf { name, .. } if !fields.contains_key(&name) => Answer::Number(-2),
+            Self::ExpireFieldIf { name, life, guard, in_doubt } => {
+                if !life.passes(guard, lives.get(&name).copied()).unwrap_or(in_doubt) {
+                    return (old, Answer::Number(0));
+                }
+                life.give(name, &mut lives);
+                Answer::Number(1)
+            }
+            Self::PutFields { fields: given, life, exists, fields_exist } => {
                 let given = tables.hashes.get(given);
+                let is_otherwise =
+                    |wanted| given.keys().any(|it| fields.contains_key(it) != wanted);
+                if exists == Some(fields.is_empty()) || fields_exist.is_some_and(is_otherwise) {
+                    return (old, Answer::Applied(false));
+                }
                 given.keys().for_each(|name| life.give(*name, &mut lives));
                 fields.extend(given);
                 Answer::Applied(true)
@@ -296,6 +391,11 @@ impl Verb {
             (Self::Expire(life), _) => {
                 (State { life: life.after(old), ..old }, Answer::Applied(true))
             }
+            (Self::GetLife(_), _) => (old, Answer::Life(old.value.map(|_| NewLife::Set(old.life)))),
+            (Self::IncrementFloat { by, .. }, _) => match float_sum(old.value, by) {
+                Some(sum) => (State { value: Some(sum), ..old }, Answer::Sum(sum)),
+                None => (old, Answer::NotAnInteger),
+            },
             (Self::Increment(_) | Self::IncrementUpTo(..) | Self::Spend(_), None) => {
                 (old, Answer::NotAnInteger)
             }
@@ -329,6 +429,14 @@ fn counter(value: Option<Value>) -> Option<i64> {
         Some(Value::Number(number)) => Some(number),
         Some(_) => None,
     }
+}
+
+fn float_sum(value: Option<Value>, by: Value) -> Option<Value> {
+    let float = |value| match value {
+        Some(Value::Fraction(bits)) => Some(f64::from_bits(bits)),
+        _ => counter(value).map(|number| number as f64),
+    };
+    Some(Value::of_float(float(value)? + float(Some(by))?))
 }
 
 /// Takes all of the amounts or none, unless a field is no counter.

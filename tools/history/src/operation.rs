@@ -63,6 +63,31 @@ pub enum Action {
     SpendFields(Vec<(Vec<u8>, u64)>),
     /// Adds only if the sum is no more than `most`. Answers [`Reply::Spent`] with the counter.
     IncrementUpTo { by: i64, most: i64 },
+    /// Adds to the key or to one field. Answers [`Reply::Sum`]. Every number must be spelled in its shortest
+    /// way, and be exact in binary, as 1.25 is.
+    IncrementFloat { field: Option<Vec<u8>>, by: Vec<u8> },
+    /// Answers [`Reply::Expiry`] with that of the key or of one field.
+    GetExpiry(Option<Vec<u8>>),
+    /// Like [`Self::PutFields`], but only if the key `exists` as asked, and then only if all of the fields
+    /// do or none does, as `fields_exist` asks.
+    PutFieldsIf {
+        fields: Vec<Field>,
+        expiry: Expiry,
+        exists: Option<bool>,
+        fields_exist: Option<bool>,
+    },
+    /// Answers [`Reply::Number`] with 1 if it set the field's expiry, 0 if the guard kept it from that, and -2
+    /// if there is no such field.
+    ExpireFieldIf { name: Vec<u8>, expiry: Expiry, guard: Guard },
+}
+
+/// What a field's expiry must be for a new one to replace it. None counts as later than any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Guard {
+    HasNone,
+    HasOne,
+    NewIsLater,
+    NewIsSooner,
 }
 
 /// A name and a value.
@@ -70,7 +95,7 @@ pub type Field = (Vec<u8>, Vec<u8>);
 
 impl Action {
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Get | Self::GetFields)
+        matches!(self, Self::Get | Self::GetFields | Self::GetExpiry(_))
     }
 
     /// A put with no condition and no expiry.
@@ -123,6 +148,9 @@ pub enum Reply {
     Unanswered,
     /// The key has seen the id with another kind of action.
     IdReused,
+    Sum(Vec<u8>),
+    /// It has none if the key or the field is absent.
+    Expiry(Option<Expiry>),
 }
 
 /// A write whose node died is final this many nanoseconds after it began.
@@ -195,10 +223,25 @@ impl fmt::Display for Action {
                 write!(f, "give expiry {expiry:?} to fields ")?;
                 list(f, names.iter().map(|name| Quoted(name)))
             }
+            Self::PutFieldsIf { fields, expiry, exists, fields_exist } => {
+                let put = Self::PutFields(fields.clone(), *expiry);
+                write!(f, "{put} if the key exists: {exists:?}, and they do: {fields_exist:?}")
+            }
+            Self::ExpireFieldIf { name, expiry, guard } => {
+                write!(f, "give expiry {expiry:?} to field {} if {guard:?}", Quoted(name))
+            }
             Self::SpendFields(amounts) => {
                 list(f, amounts.iter().map(|(name, it)| format!("spend {it} of {}", Quoted(name))))
             }
             Self::IncrementUpTo { by, most } => write!(f, "increment by {by} up to {most}"),
+            Self::IncrementFloat { field, by } => {
+                write!(f, "add {}", Quoted(by))?;
+                field.iter().try_for_each(|name| write!(f, " to {}", Quoted(name)))
+            }
+            Self::GetExpiry(field) => {
+                write!(f, "get expiry")?;
+                field.iter().try_for_each(|name| write!(f, " of {}", Quoted(name)))
+            }
         }
     }
 }
@@ -206,8 +249,9 @@ impl fmt::Display for Action {
 impl fmt::Display for Reply {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Value(Some(value)) => write!(f, "{}", Quoted(value)),
-            Self::Value(None) => write!(f, "absent"),
+            Self::Value(Some(value)) | Self::Sum(value) => write!(f, "{}", Quoted(value)),
+            Self::Value(None) | Self::Expiry(None) => write!(f, "absent"),
+            Self::Expiry(Some(expiry)) => write!(f, "{expiry:?}"),
             Self::Applied(true) => write!(f, "applied"),
             Self::Applied(false) => write!(f, "not applied"),
             Self::Number(number) => write!(f, "{number}"),

@@ -27,16 +27,16 @@ impl Step {
             return None;
         }
         let (next, answer) = self.verb.run(state, tables);
-        self.answer.is_none_or(|seen| seen == answer).then_some(next)
+        self.answer.is_none_or(|seen| seen.fits(answer, tables)).then_some(next)
     }
 
     /// Whether it changes nothing, wherever it can happen.
     pub fn only_reads(&self) -> bool {
         match (self.verb, self.answer) {
             (Verb::Put { test, .. }, Some(Answer::Value(old))) => !test.holds(old),
-            (Verb::Get | Verb::GetFields, _) | (Verb::Delete { .. }, Some(Answer::Value(None))) => {
-                true
-            }
+            (Verb::Get | Verb::GetFields | Verb::GetLife(_), _)
+            | (Verb::ExpireFieldIf { .. }, Some(Answer::Number(..1)))
+            | (Verb::Delete { .. }, Some(Answer::Value(None))) => true,
             (_, Some(Answer::Applied(applied) | Answer::Spent { applied, .. })) => !applied,
             (_, Some(Answer::NotAnInteger | Answer::Overflow | Answer::WrongType)) => true,
             _ => false,
@@ -83,12 +83,20 @@ impl Step {
     /// Whether it may leave a value that [`Self::written`] does not name, other than a counter's.
     pub fn is_opaque(&self) -> bool {
         (self.verb.is_for_hashes()
-            || matches!(self.verb, Verb::Atomic(_) | Verb::IncrementUpTo(..)))
+            || matches!(
+                self.verb,
+                Verb::Atomic(_) | Verb::IncrementUpTo(..) | Verb::IncrementFloat { .. }
+            ))
             && !self.only_reads()
     }
 
     pub fn may_time_fields(&self, tables: &Tables) -> bool {
-        let does = |verb: &Verb| matches!(verb, Verb::PutFields(..) | Verb::ExpireFields { .. });
+        let does = |verb: &Verb| {
+            matches!(
+                verb,
+                Verb::PutFields { .. } | Verb::ExpireFields { .. } | Verb::ExpireFieldIf { .. }
+            )
+        };
         if let Verb::Atomic(list) = self.verb {
             tables.lists.get(list).iter().any(does)
         } else {
@@ -100,7 +108,8 @@ impl Step {
         match self.verb {
             Verb::Put { life, .. }
             | Verb::Expire(life)
-            | Verb::PutFields(_, life)
+            | Verb::PutFields { life, .. }
+            | Verb::ExpireFieldIf { life, .. }
             | Verb::ExpireFields { life, .. } => matches!(life, NewLife::Set(Some(_))),
             verb => matches!(verb, Verb::Atomic(_)),
         }

@@ -1,5 +1,7 @@
 //! Turns one key's operations into steps.
 
+use std::str::FromStr;
+
 use rustc_hash::FxHashMap;
 
 use crate::model::{Answer, Fields, Life, NewLife, Tables, Test, Value, Verb};
@@ -27,6 +29,11 @@ pub fn steps(operations: &[Operation], options: &Options, tables: &Tables) -> Ve
     steps
 }
 
+/// The number whose shortest spelling this is.
+fn spelled<T: FromStr + ToString>(bytes: &[u8]) -> Option<T> {
+    str::from_utf8(bytes).ok()?.parse().ok().filter(|it: &T| it.to_string().as_bytes() == bytes)
+}
+
 struct Translator<'a> {
     texts: FxHashMap<&'a [u8], u32>,
     /// How early and how late a key may expire.
@@ -36,17 +43,21 @@ struct Translator<'a> {
 
 impl<'a> Translator<'a> {
     fn step(&mut self, origin: usize, operation: &'a Operation) -> Option<Step> {
-        let answer = self.answer(&operation.reply);
+        let answer = self.answer(&operation.reply, operation);
         if operation.reply == Reply::Refused || answer.is_none() && operation.action.only_reads() {
             return None;
         }
         let (call, end) = (operation.call, answer.map(|_| operation.end));
         let lapses = (operation.reply == Reply::Unknown).then_some(operation.end);
-        let verb = self.verb(&operation.action, call, end.or(lapses));
+        let mut verb = self.verb(&operation.action, call, end.or(lapses));
+        // A step with no answer is optional, which covers the other verdict.
+        if let Verb::ExpireFieldIf { in_doubt, .. } = &mut verb {
+            *in_doubt = answer != Some(Answer::Number(0));
+        }
         Some(Step { verb, answer, call, end, lapses, origin })
     }
 
-    fn answer(&mut self, reply: &'a Reply) -> Option<Answer> {
+    fn answer(&mut self, reply: &'a Reply, of: &Operation) -> Option<Answer> {
         Some(match *reply {
             Reply::Refused | Reply::Unknown | Reply::Unanswered => return None,
             Reply::Value(ref value) => Answer::Value(value.as_ref().map(|v| self.value(v))),
@@ -58,7 +69,7 @@ impl<'a> Translator<'a> {
                 Answer::Value(self.tables.hash(fields))
             }
             Reply::Steps(ref replies) => {
-                let answer = |reply| self.answer(reply).unwrap_or(Answer::Contradiction);
+                let answer = |reply| self.answer(reply, of).unwrap_or(Answer::Contradiction);
                 let answers = replies.iter().map(answer).collect();
                 Answer::Steps(self.tables.answers.number(answers))
             }
@@ -66,6 +77,10 @@ impl<'a> Translator<'a> {
             Reply::Overflow => Answer::Overflow,
             Reply::WrongType => Answer::WrongType,
             Reply::IdReused => Answer::IdReused,
+            Reply::Sum(ref sum) => Answer::Sum(self.value(sum)),
+            Reply::Expiry(expiry) => {
+                Answer::Life(expiry.map(|it| self.life(it, of.call, Some(of.end))))
+            }
         })
     }
 
@@ -91,10 +106,22 @@ impl<'a> Translator<'a> {
             }
             Action::DeleteField(ref name) => Verb::DeleteField(self.value(name)),
             Action::IncrementField(ref name, by) => Verb::IncrementField(self.value(name), by),
-            Action::PutFields(ref fields, expiry) => Verb::PutFields(
-                tables.hashes.number(self.fields(fields)),
-                self.life(expiry, call, end),
-            ),
+            Action::PutFields(ref fields, expiry) => Verb::PutFields {
+                fields: tables.hashes.number(self.fields(fields)),
+                life: self.life(expiry, call, end),
+                exists: None,
+                fields_exist: None,
+            },
+            Action::PutFieldsIf { ref fields, expiry, exists, fields_exist } => Verb::PutFields {
+                fields: tables.hashes.number(self.fields(fields)),
+                life: self.life(expiry, call, end),
+                exists,
+                fields_exist,
+            },
+            Action::ExpireFieldIf { ref name, expiry, guard } => {
+                let (name, life) = (self.value(name), self.life(expiry, call, end));
+                Verb::ExpireFieldIf { name, life, guard, in_doubt: true }
+            }
             Action::ExpireFields { ref names, expiry, return_old } => {
                 let names =
                     tables.amounts.number(names.iter().map(|it| (self.value(it), 0)).collect());
@@ -105,6 +132,13 @@ impl<'a> Translator<'a> {
                 Verb::SpendFields(tables.amounts.number(amounts.collect()))
             }
             Action::IncrementUpTo { by, most } => Verb::IncrementUpTo(by, most),
+            Action::IncrementFloat { ref field, ref by } => Verb::IncrementFloat {
+                field: field.as_ref().map(|name| self.value(name)),
+                by: self.value(by),
+            },
+            Action::GetExpiry(ref field) => {
+                Verb::GetLife(field.as_ref().map(|name| self.value(name)))
+            }
             Action::Atomic(ref actions) => {
                 let verbs = actions.iter().map(|action| self.verb(action, call, end)).collect();
                 Verb::Atomic(tables.lists.number(verbs))
@@ -117,14 +151,12 @@ impl<'a> Translator<'a> {
     }
 
     fn value(&mut self, bytes: &'a [u8]) -> Value {
-        let number = str::from_utf8(bytes).ok().and_then(|text| text.parse::<i64>().ok());
-        match number.filter(|number| number.to_string().as_bytes() == bytes) {
-            Some(number) => Value::Number(number),
-            None => {
-                let next = self.texts.len() as u32;
-                Value::Text(*self.texts.entry(bytes).or_insert(next))
-            }
-        }
+        let fraction = || spelled::<f64>(bytes).filter(|it| it.is_finite() && it.fract() != 0.0);
+        let number = spelled(bytes).map(Value::Number).or_else(|| fraction().map(Value::of_float));
+        number.unwrap_or_else(|| {
+            let next = self.texts.len() as u32;
+            Value::Text(*self.texts.entry(bytes).or_insert(next))
+        })
     }
 
     fn test(&mut self, condition: &'a Condition) -> Test {

@@ -211,6 +211,65 @@ fn a_field_expires_on_time_for_good_and_alone() {
 }
 
 #[test]
+fn a_guard_decides_whether_a_field_gets_a_new_expiry() {
+    use hotshard_history::Guard::*;
+
+    let set = |expiry| (Action::PutFields(vec![("a".into(), "1".into())], expiry), OK);
+    let expire = |name: &str, at, guard, code| {
+        (Action::ExpireFieldIf { name: name.into(), expiry: Expiry::At(at), guard }, Number(code))
+    };
+    let shows = |expiry| (Action::GetExpiry(Some("a".into())), Reply::Expiry(Some(expiry)));
+    for (old, new, passing) in [
+        (Expiry::Never, 200, &[HasNone, NewIsSooner][..]),
+        (Expiry::At(200), 100, &[HasOne, NewIsSooner]),
+        (Expiry::At(200), 200, &[HasOne]),
+        (Expiry::At(200), 300, &[HasOne, NewIsLater]),
+    ] {
+        for guard in [HasNone, HasOne, NewIsLater, NewIsSooner] {
+            let (right, left) =
+                if passing.contains(&guard) { (1, Expiry::At(new)) } else { (0, old) };
+            let with =
+                |name, code| in_turn([set(old), expire(name, new, guard, code), shows(left)]);
+            assert_eq!(with("a", right), Linearizable, "{guard:?} from {old:?} to {new}");
+            assert_eq!([with("a", 1 - right), with("a", -2), with("b", right)], [Violated; 3]);
+        }
+    }
+    // The old time is known only to lie between 200 and 210.
+    for (code, verdicts) in [(0, [Violated, Linearizable]), (1, [Linearizable, Linearizable])] {
+        let after = |at| {
+            let ((put, _), (action, reply)) =
+                (set(Expiry::After(200)), expire("a", at, NewIsLater, code));
+            history([(0, 10, put, OK), (11, 12, action, reply)]).check(&EXACT).verdict()
+        };
+        assert_eq!([211, 205].map(after), verdicts);
+    }
+}
+
+#[test]
+fn fields_are_set_only_if_the_key_and_all_of_them_exist_as_asked() {
+    let named = |names: &[&str]| Vec::from_iter(names.iter().map(|&it| (it.into(), "1".into())));
+    let put = |names, exists, fields_exist, applied| {
+        let (fields, expiry) = (named(names), Expiry::Never);
+        (Action::PutFieldsIf { fields, expiry, exists, fields_exist }, Reply::Applied(applied))
+    };
+    for (names, exists, fields_exist, applies) in [
+        (&["b"][..], Some(true), Some(false), true),
+        (&["b"], Some(false), None, false),
+        (&["a"], None, Some(true), true),
+        (&["a", "b"], None, Some(true), false),
+        (&["a", "b"], None, Some(false), false),
+    ] {
+        let left = named(if applies && names == ["b"] { &["a", "b"] } else { &["a"] });
+        let with = |applied| {
+            let (first, has) = (put(&["a"], Some(false), None, true), Reply::Fields(left.clone()));
+            in_turn([first, put(names, exists, fields_exist, applied), (Action::GetFields, has)])
+        };
+        assert_eq!([applies, !applies].map(with), [Linearizable, Violated]);
+    }
+    assert_eq!(in_turn([put(&["a"], Some(true), None, true)]), Violated);
+}
+
+#[test]
 fn budgets_in_fields_are_charged_together_and_a_cap_is_never_passed() {
     let fields = vec![("day".into(), "5".into()), ("all".into(), "9".into())];
     let charge = |amount, applied, left: [i64; 2]| {
@@ -223,6 +282,48 @@ fn budgets_in_fields_are_charged_together_and_a_cap_is_never_passed() {
     let add = |applied, sum| (Action::IncrementUpTo { by: 2, most: 3 }, spent(applied, sum));
     assert_eq!(in_turn([add(true, 2), add(false, 2), saw("2")]), Linearizable);
     assert_eq!(in_turn([add(true, 2), add(true, 4)]), Violated);
+}
+
+#[test]
+fn floats_add_up_once_in_keys_and_in_fields() {
+    for field in [None, Some(Vec::from("a"))] {
+        let add =
+            |reply| (Action::IncrementFloat { field: field.clone(), by: "0.5".into() }, reply);
+        let sum = |text: &str| add(Reply::Sum(text.into()));
+        let after_doubt = |last| in_turn([sum("0.5"), add(Unknown), sum(last)]);
+        assert_eq!(["1", "1.5"].map(after_doubt), [Linearizable; 2]);
+        assert_eq!(["0.5", "1.0", "2"].map(after_doubt), [Violated; 3]);
+        let whole = field.clone().map_or(Increment(1), |name| Action::IncrementField(name, 1));
+        assert_eq!(
+            in_turn([
+                sum("0.5"),
+                (whole.clone(), Reply::NotAnInteger),
+                sum("1"),
+                (whole, Number(2))
+            ]),
+            Linearizable
+        );
+    }
+}
+
+#[test]
+fn an_expiry_reads_back_as_it_was_last_set() {
+    let set = |expiry| (Action::PutFields(vec![("a".into(), "1".into())], expiry), OK);
+    let after = |next, field: Option<&str>, expiry| {
+        let (get, reply) = (Action::GetExpiry(field.map(Vec::from)), Reply::Expiry(expiry));
+        in_turn([
+            set(Expiry::After(50)),
+            next,
+            (Action::Atomic(vec![get]), Reply::Steps(vec![reply])),
+        ])
+    };
+    let renewed = |expiry| after(set(Expiry::After(90)), Some("a"), expiry);
+    assert_eq!([Expiry::After(80), Expiry::At(100)].map(Some).map(renewed), [Linearizable; 2]);
+    let wrong = [Some(Expiry::After(30)), Some(Expiry::After(90)), Some(Expiry::Never), None];
+    assert_eq!(wrong.map(renewed), [Violated; 4]);
+    assert_eq!(after(set(Expiry::Keep), Some("b"), None), Linearizable);
+    assert_eq!(after(set(Expiry::Keep), None, Some(Expiry::Never)), Linearizable);
+    assert_eq!(after(set(Expiry::After(2)), Some("a"), None), Linearizable);
 }
 
 #[test]

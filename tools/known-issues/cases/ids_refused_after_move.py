@@ -3,7 +3,7 @@
 Meanwhile a client of a third node, which has no shards, sends one HS.INCRBY with a new id at a time.
 Ids are kept for 180 s here only so that a slow machine gets as many. Sending them takes about a minute.
 
-Right outcome: no error.
+Right outcome: no error, and no wait of over half a second.
 --control: the same load and restarts, but the load is plain INCRBY, so that few ids are remembered.
 """
 
@@ -66,7 +66,8 @@ def case(control):
         rig.need(client.is_alive(), "the client failed")
         stop.set()
         client.join()
-        return errors, f"{len(errors)} errors {sorted(set(errors))} in the rolling restart; the counter took no write for {max(gaps):.1f} s"
+        figure = f"{len(errors)} errors {sorted(set(errors))} in the rolling restart; the counter took no write for {max(gaps):.2f} s"
+        return errors or max(gaps) > 0.5, figure
 
 
 rig.main(case)

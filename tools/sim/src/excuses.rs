@@ -24,7 +24,8 @@ pub enum Trouble {
     Crash(Host),
     /// A whole rack dies, which counts as one crash of each role.
     RackCrash,
-    /// A pause, or something that delays or loses messages.
+    Pause(Host),
+    /// Something that delays or loses messages.
     Other,
     /// A part turns slow.
     Onset,
@@ -49,6 +50,8 @@ pub struct Excuses {
     pub double_loss: bool,
     /// After such a double loss, the map had something with no replica left.
     pub data_lost: bool,
+    /// An operator is to accept what an upgrade cannot check.
+    pub has_operator: bool,
 }
 
 /// Keeps the `times` in which something `holds`. The last is open while it does.
@@ -61,6 +64,10 @@ fn follow(times: &mut Vec<(Nanos, Nanos)>, holds: bool, now: Nanos) {
 }
 
 impl Excuses {
+    pub fn new(has_operator: bool) -> Self {
+        Self { has_operator, ..Self::default() }
+    }
+
     pub fn note(&mut self, trouble: Trouble, from: Nanos, until: Nanos) {
         self.troubles.push((trouble, from, until));
     }
@@ -130,7 +137,7 @@ impl Excuses {
     }
 
     /// Whether a job with the longest deadline may end in `error`.
-    pub fn explain(&self, error: Error, call: Nanos, end: Nanos) -> bool {
+    pub fn explain(&self, error: Error, origin: Host, call: Nanos, end: Nanos) -> bool {
         let overlaps = |from: Nanos, until: Nanos| {
             from <= end && call <= until.saturating_add(RETRANSMISSION + AFTERMATH)
         };
@@ -149,15 +156,22 @@ impl Excuses {
             .any(|each| matches!(each.0, Trouble::Crash(_) | Trouble::RackCrash));
         // The promises cover one crash of each role, even all at once, given room for two replicas.
         let roles = [Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS];
+        // So they do another node's or a coordinator's pause, with no other trouble.
+        let is_lone_pause = overlapping.clone().count() == 1
+            && overlapping.clone().all(|each| each.0 != Trouble::Pause(origin))
+            && any(|it| matches!(it, Trouble::Pause(Host::Node(_) | Host::Coordinator(_))));
         let beyond_promise = any(|trouble| trouble == Trouble::Other)
+            || any(|trouble| matches!(trouble, Trouble::Pause(_))) && !is_lone_pause
             || roles.into_iter().any(|role| crashes(role).count() + racks().count() > 1);
         match error {
             _ if self.data_lost => true,
+            Error::DataLoss => self.has_operator,
             Error::TryAgain if self.lone_tables.iter().any(|it| overlaps(it.0, it.1)) => true,
             Error::TryAgain => {
                 let crashed =
                     crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);
-                let crashed = crashed || self.follows_onset(end);
+                let paused = is_lone_pause && overlapping.clone().any(|it| end <= it.1 + AFTERMATH);
+                let crashed = crashed || paused || self.follows_onset(end);
                 beyond_promise || short || crashed || any(|trouble| trouble == Trouble::Overload)
             }
             Error::Unknown => beyond_promise || short && ever_crashed,

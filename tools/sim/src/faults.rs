@@ -44,6 +44,7 @@ pub struct Faults {
 impl Faults {
     pub fn new(scenes: Vec<Scene>) -> Self {
         let mut acts = scenes.iter().flat_map(|scene| &scene.acts);
+        let has_operator = acts.clone().any(|(.., fault)| matches!(fault, Fault::AcceptLoss));
         let upgrades = acts.any(|(.., fault)| matches!(fault, Fault::Upgrade { .. }));
         Self {
             pool_format: if upgrades { 3 } else { hotshard_format::POOL_FORMAT },
@@ -60,7 +61,7 @@ impl Faults {
             litters: false,
             index_survives: false,
             healed_at: 0,
-            excuses: Excuses::default(),
+            excuses: Excuses::new(has_operator),
         }
     }
 
@@ -161,6 +162,8 @@ impl World {
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
             (Fault::Deserted, Host::Node(n)) => self.workload.deserted_nodes.push(n),
+            (Fault::AcceptLoss, _) => self.accept_loss(host),
+            (Fault::StrayFromOutgrown, Host::Server(s)) => self.stray_from_outgrown(s),
             (Fault::Litter, _) => self.faults.litters = true,
             (Fault::Upgrade { damaged }, _) => self.upgrade(damaged),
             (Fault::LoseTables { down, silent, index_survives }, _) => {
@@ -247,7 +250,7 @@ impl World {
                 process.read_clock(now);
             }
         }
-        let until = self.trouble(Trouble::Other, span).max(self.paused_until(host));
+        let until = self.trouble(Trouble::Pause(host), span).max(self.paused_until(host));
         self.faults.paused_until[host.index()] = until;
         self.queue.wake(host, until);
     }

@@ -122,7 +122,7 @@ impl World {
             [open.deadline, open.in_doubt].map(|it| self.clocks[n].read(it).moment);
         open.deadline = open.deadline.max(self.queue.now());
         if let (Job::Lookups(lookups), Some(process)) = (&mut job, &self.nodes[n]) {
-            process.mirror.prepare(lookups, now);
+            process.mirror.prepare(lookups, now.moment);
         }
         self.give_node(n, Input::Job(ticket, job, Deadline { at, in_doubt }));
     }
@@ -155,8 +155,9 @@ impl World {
                 let is_late = self.now() > open.deadline + GRACE && result != Err(Error::Unknown);
                 self.tally.add("writes answered past their deadlines", is_late.into());
                 let in_pause = self.faults.paused_until.iter().any(|until| *until > self.now());
-                let is_slow = in_pause && !open.excused && self.now() > open.call + 50 * MILLI;
-                self.tally.add("writes that took 50 ms in a pause", is_slow.into());
+                let took = if in_pause && !open.excused { self.now() - open.call } else { 0 };
+                self.tally.add("writes that took 20 ms in a pause", (took > 20 * MILLI).into());
+                self.tally.add("writes that took 50 ms in a pause", (took > 50 * MILLI).into());
                 self.note_for_feed(&sent.key, &sent.write, &result);
                 let action = translate::action(&sent.write);
                 let reply = translate::reply(&action, result);
@@ -167,10 +168,10 @@ impl World {
             (Done::Scan(Ok(page)), None) => self.page_ended(open, page),
             (Done::Scan(Err(error)), None) => {
                 self.ledger.scan = None;
-                self.note_error(&open, ticket, error);
+                self.note_error_of_all_shards(&open, ticket, error);
             }
             (Done::Count(Ok(count)), None) => self.ledger.count = Some(count),
-            (Done::Count(Err(error)), None) => self.note_error(&open, ticket, error),
+            (Done::Count(Err(error)), None) => self.note_error_of_all_shards(&open, ticket, error),
             (done, _) => {
                 self.fail(Check::EndsOnce, format!("{ticket:?} ended as another job: {done:?}"))
             }
@@ -184,6 +185,16 @@ impl World {
             .max(open.in_doubt)
             .max(busy_until)
             .max(self.paused_until(Host::Node(open.node)))
+    }
+
+    /// A count or a scan also needs the shards that have no key. So it is no sign of a failed node if it is
+    /// refused while a damaged log waits for its other replica. A fault must still explain it.
+    fn note_error_of_all_shards(&mut self, open: &Open, ticket: Ticket, error: Error) {
+        let before = self.ledger.last_failed.clone();
+        self.note_error(open, ticket, error);
+        if error == Error::TryAgain && self.shards_awaiting_a_replica() > 0 {
+            self.ledger.last_failed = before;
+        }
     }
 
     fn note_error(&mut self, open: &Open, ticket: Ticket, error: Error) {
@@ -210,12 +221,15 @@ impl World {
         let excused = for_lack_of_time && hurried
             || error == Error::TooManyIds && self.setup.node_memory < ROOM_FOR_IDS;
         if !excused {
+            self.tally.add("errors of patient callers", 1);
             let is_onset = self.faults.excuses.follows_onset(self.now());
             self.tally.add("errors as a part turned slow", is_onset.into());
             let newest = self.ledger.last_failed.entry(open.node).or_default();
             *newest = open.call.max(*newest);
         }
-        if !excused && !self.faults.excuses.explain(error, open.call, self.now()) {
+        if !excused
+            && !self.faults.excuses.explain(error, Host::Node(open.node), open.call, self.now())
+        {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =
                 format!("{ticket:?}, called on node{node} at {call:.6} s, ended in {error:?}");

@@ -1,5 +1,7 @@
 //! What an operator does to a running cluster: forced reshapes, departures and drains.
 
+use std::time::Duration;
+
 use hotshard_control::{Progress, Request};
 use hotshard_map::{Advice, Placement, ToNode};
 
@@ -20,9 +22,11 @@ impl World {
         let hot = own.iter().copied().find(|(shard, _)| *shard == self.workload.hot_shard);
         let chosen = hot.filter(|_| self.dice.percent(70)).or_else(|| self.dice.choose(own));
         let Some((shard, row)) = chosen else { return };
-        let moved = moved.unwrap_or_else(|| self.dice.percent(60));
-        let stewards = map.members.keys().filter(|&&member| (Some(member) != me) == moved);
-        let Some(&steward) = self.dice.choose(stewards) else { return };
+        // A script that asks for a move gets one. Other advice may name a member that takes no shards.
+        let members = map.members.iter().filter(|(_, it)| moved != Some(true) || it.takes_shards());
+        let moves = moved.unwrap_or_else(|| self.dice.percent(60));
+        let stewards = members.filter(|(member, _)| (Some(**member) != me) == moves);
+        let Some((&steward, _)) = self.dice.choose(stewards) else { return };
         let owned = owned.unwrap_or_else(|| self.dice.percent(60));
         let advice = Advice { shard, epoch: row.epoch, placement: Placement { steward, owned } };
         let links = self.net.open_on(Host::Node(n)).into_iter();
@@ -51,6 +55,15 @@ impl World {
         let now = self.clock(Host::Coordinator(leader));
         self.queue.wake(Host::Coordinator(leader), self.now());
         self.coordinators[leader].as_mut()?.control.request(request, now).ok()
+    }
+
+    pub(crate) fn accept_loss(&mut self, host: Host) {
+        let (waited, saved) =
+            (Duration::from_secs(1), self.map().shards_with_lost_slots().collect());
+        let request = Request::AcceptLoss { give_up_servers: false, waited, saved };
+        if self.request(request) != Some(Progress::Done) {
+            self.queue.after(100 * MILLI, Event::Fault(host, Fault::AcceptLoss));
+        }
     }
 
     pub(crate) fn drain_node(&mut self, n: usize) {

@@ -47,6 +47,7 @@ impl World {
         self.litter(delta);
         self.tally_tails(delta);
         self.check_twins(delta);
+        self.judge_former_tables(self.now());
         self.tally_changes(delta);
         self.tally_late_nodes(&delta.changes);
         let any_down = delta.changes.iter().any(
@@ -59,7 +60,6 @@ impl World {
         self.tally.add("maps with no room", (!space.has_room()).into());
         self.check_placement(delta);
         self.judge_losses();
-        self.judge_former_tables(now);
         self.follow_drains();
     }
 

@@ -129,6 +129,8 @@ pub struct Load {
     pub scan_every: Option<usize>,
     /// Whether the keys do not fit in the pool.
     pub overfull: bool,
+    /// If not 0, so many of the first keys are budgets, and clients write nothing but spends with ids.
+    pub budgets: usize,
 }
 
 /// Faults that belong together.
@@ -351,6 +353,10 @@ pub enum Fault {
     Leave,
     /// An operator drains a node or a memory server, and then restarts it.
     Drain,
+    /// An operator accepts what an upgrade could not check. That excuses `DATALOSS`, but every key must be kept.
+    AcceptLoss,
+    /// Unused cells of the server's former tables get deleted keys' slots, from the outgrown tables in its memory.
+    StrayFromOutgrown,
     /// Many writes on all keys.
     Flood(Nanos),
     /// From now on, the node's clients are bulk jobs.

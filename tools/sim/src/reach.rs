@@ -75,7 +75,7 @@ impl World {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
                 Change::Mark(mark, is_set) => paths.push(match mark {
-                    Mark::Unchecked(_) | Mark::Footerless(_) => continue,
+                    Mark::Unchecked(_) | Mark::Footerless(_) | Mark::Uncleaned => continue,
                     Mark::Unwritten(_) => ("first tables written", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),
@@ -85,6 +85,7 @@ impl World {
                         BequestKind::Sole => ("sole bequests", *is_set),
                         BequestKind::Late => ("late bequests", *is_set),
                     },
+                    Mark::Blamed(..) => ("former tables blamed", *is_set),
                     Mark::Flawed(_) => ("flawed segments", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),
                     Mark::LostRecords(_) => ("lost records", *is_set),
@@ -96,10 +97,21 @@ impl World {
                 _ => {}
             }
         }
+        paths.push(("rounds ended early", ends_early(delta, &self.map_before)));
         paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
         self.check_departures(delta);
         delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
+}
+
+/// Whether some victims are freed just as others leave the round.
+fn ends_early(delta: &Delta, old: &Map) -> bool {
+    let was_victim = |id| old.segment(id).is_some_and(|row| row.state.is_victim());
+    [true, false].into_iter().all(|is_freed| {
+        delta.changes.iter().any(|change| {
+            matches!(change, Change::Segment(id, row) if was_victim(*id) && row.is_none() == is_freed)
+        })
+    })
 }
 
 fn is_lost(row: &Shard) -> bool {

@@ -151,8 +151,6 @@ impl World {
     fn lose_every_node(&mut self) -> Phase {
         self.trace(format_args!("PHASE every node is lost"));
         self.wait_until(Self::unhealed)?;
-        let short = self.tally.counts.get("maps with no room").copied().unwrap_or_default();
-        self.tally.add("maps with no room before all nodes are lost", short);
         let crash = Fault::Crash { down: MILLI, silent: false };
         for n in 0..self.setup.nodes {
             self.inflict(Host::Node(n), crash);
@@ -231,8 +229,8 @@ impl World {
         let of_records =
             self.faults.damaged.is_none() && (has("damaged_records") || has("lost records"));
         let of_slots = !has("slots damaged") && !has("upgrades") && has("damaged_slots");
-        let of_losses =
-            !self.faults.excuses.data_lost && (has("lost records") || has("lost slots"));
+        let of_losses = !self.faults.excuses.data_lost
+            && (has("lost records") || has("lost slots") && !self.faults.excuses.has_operator);
         if !(of_records || of_slots || of_losses) {
             return Ok(());
         }

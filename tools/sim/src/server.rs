@@ -133,6 +133,7 @@ impl World {
             .collect();
         idle.iter().for_each(|&socket| server.detach(socket));
         idle.iter().for_each(|&socket| self.close(socket, 0));
+        self.tally.add("links that servers gave up", idle.len() as u64);
         self.queue.wake(Host::Server(s), now + SECOND / 2);
     }
 }

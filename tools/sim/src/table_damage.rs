@@ -1,7 +1,7 @@
 //! Damage to the tables in the pool, and tables of a former pool format.
 
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::former::FormerCell;
+use hotshard_format::former::{self, FormerCell};
 use hotshard_format::layout::{Layout, padded};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
@@ -101,7 +101,15 @@ impl World {
     pub(crate) fn judge_former_tables(&mut self, now: Nanos) {
         let any = |holds: fn(&Tables) -> bool| self.map().shards.iter().any(|it| holds(&it.tables));
         let is_alone = any(|tables| tables.is_former() && !tables.suffice());
-        self.faults.excuses.data_lost |= any(Tables::await_acceptance);
+        let is_lost = any(Tables::await_acceptance) && !self.faults.excuses.has_operator;
+        let is_disputed = any(Tables::is_former) && self.map().shards_with_lost_slots().count() > 0;
+        let mut victims = self.map_before.all_segments().filter(|(_, row)| row.state.is_victim());
+        let frees =
+            (is_alone || is_disputed) && victims.any(|(id, _)| self.map().segment(id).is_none());
+        drop(victims);
+        self.tally.add("victims freed beside a lone former table", (frees && is_alone).into());
+        self.tally.add("victims freed beside a disputed slot", (frees && is_disputed).into());
+        self.faults.excuses.data_lost |= is_lost;
         self.faults.excuses.former_table_is_alone(is_alone, now);
         self.tally.add("maps with a former table left alone", is_alone.into());
     }
@@ -203,8 +211,33 @@ impl World {
                 if cell != before && (flips != Flips::Misplace || shift % source.len() != 0) {
                     self.put_cell(layout, place, cell);
                     self.tally.add("slots damaged", 1);
-                    self.faults.excuses.data_lost |= layout.checks.is_none();
+                    self.faults.excuses.data_lost |=
+                        layout.checks.is_none() && !self.faults.excuses.has_operator;
                 }
+            }
+        }
+    }
+
+    pub(crate) fn stray_from_outgrown(&mut self, s: usize) {
+        let Some(server) = &self.servers[s] else { return };
+        let buckets = server.region.bytes().chunks(BUCKET_BYTES as usize);
+        let buckets = buckets.map(|it| it.chunks(former::CELL_BYTES).map(FormerCell::at_start));
+        let cells = buckets.filter(|it| it.clone().all(FormerCell::is_sound)).flatten();
+        let (mut strays, mut unused) =
+            (Vec::from_iter(cells.map(FormerCell::unchecked)), Vec::new());
+        for Position { places, layout, number, .. } in self.positions() {
+            for place in places.into_iter().filter(|place| place.0 == s) {
+                let slot = FormerCell::at_start(&self.cell(layout, place)).unchecked();
+                strays.retain(|it| it.tag() != slot.tag());
+                unused.extend((slot == Slot::UNUSED).then_some((layout, number, place)));
+            }
+        }
+        for (layout, number, place) in unused {
+            if let Some(nth) = strays.iter().position(|&it| layout.shape().fits(number, it)) {
+                let slot = strays[nth];
+                strays.retain(|it| it.tag() != slot.tag());
+                self.put_cell(layout, place, layout.cell(number, slot));
+                self.tally.add("strays from outgrown tables", 1);
             }
         }
     }

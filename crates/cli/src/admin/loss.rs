@@ -1,6 +1,7 @@
 //! `hotshard accept-loss`.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use serde_json::json;
 
 use super::Target;
 use crate::output::{Output, note};
+use crate::transfer::disputed::Disputed;
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// What the command gets after its start and after each advance, however short `--wait` is.
@@ -26,6 +28,12 @@ pub struct Args {
     /// Also give up what memory servers that are down still hold, though they might come back with it
     #[arg(long)]
     give_up_down_servers: bool,
+    /// Do not keep a ledger's keys for `hotshard restore`. Otherwise only SET makes one, and nothing deletes one, until then
+    #[arg(long)]
+    no_restore: bool,
+    /// Where to save the values on which two tables of an earlier release differ, before their keys become absent
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    save_in: PathBuf,
     /// How long to wait for memory servers and nodes that are starting. A server must first take its whole region
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait: u64,
@@ -36,6 +44,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let mut disputed = Disputed::default();
+    let accepted = accept(&args, &mut disputed);
+    let file = disputed.file.as_ref().map(|(_, path)| path.display().to_string());
+    if let Some(file) = &file {
+        note(format!(
+            "Nothing shows whether {} values are live, or were deleted or replaced. They are saved in \
+             {file}.\nRemove the lines that you do not want, and run `hotshard load --if-absent` on it.",
+            disputed.values()
+        ));
+    }
+    let (most, text) = accepted?;
+    let report = json!({"were_lost": most, "disputed": disputed.values(), "disputed_file": file});
+    args.output.report(&report, text)
+}
+
+/// Returns how many segments and tables were given up, and what to say.
+fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
     let client = args.target.access()?.client();
     let (began, mut noted) = (Instant::now(), Instant::now());
     let mut patience = Duration::from_secs(args.wait).max(GRACE);
@@ -43,13 +68,29 @@ pub fn run(args: Args) -> Result<()> {
     let mut counts = BTreeSet::new();
     loop {
         let (give_up_servers, waited) = (args.give_up_down_servers, began.elapsed());
-        let obstacle = match client.request(Request::AcceptLoss { give_up_servers, waited }) {
+        let request =
+            Request::AcceptLoss { give_up_servers, waited, saved: disputed.shards.clone() };
+        let obstacle = match client.request(request) {
+            Ok(Progress::Done)
+                if args.no_restore && client.request(Request::ForgoRestore)? != Progress::Done =>
+            {
+                "the map does not change".to_owned()
+            }
             Ok(Progress::Done) => break,
             Ok(Progress::Pending(left)) => {
                 if counts.insert(left) {
                     patience = patience.max(began.elapsed() + GRACE);
                 }
                 format!("{left} lost segments and tables have yet to be given up")
+            }
+            Err(Error::Refused(Refusal::Disputed(shards))) => {
+                match disputed.save(&args.target, &args.save_in, &shards) {
+                    Ok(()) => {
+                        patience = patience.max(began.elapsed() + GRACE);
+                        continue;
+                    }
+                    Err(error) => format!("disputed values must be saved first: {error:#}"),
+                }
             }
             Err(Error::Refused(refusal)) => explain(&refusal),
             Err(error) => return Err(error).context("cannot accept the loss"),
@@ -62,13 +103,18 @@ pub fn run(args: Args) -> Result<()> {
         sleep(PAUSE);
     }
     let most = counts.last().copied().unwrap_or(0);
+    let awaits_restore = client.status().is_ok_and(|it| it.status.unrestored_prefixes > 0);
     let text = match most {
+        _ if awaits_restore => format!(
+            "Lost keys are now absent. Segments and tables given up: {most}.\nA ledger's keys refuse \
+             most writes until you run `hotshard restore`, or this again with --no-restore."
+        ),
         0 => "Nothing is lost.".to_owned(),
         _ => format!(
             "Lost keys are now absent, and can be written. Segments and tables given up: {most}."
         ),
     };
-    args.output.report(&json!({"were_lost": most}), text)
+    Ok((most, text))
 }
 
 fn explain(refusal: &Refusal) -> String {

@@ -16,7 +16,7 @@ use hotshard_coordinator::admin::Client;
 use crate::up::DEFAULT_DIR;
 
 /// Which cluster a command is for.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Target {
     /// The folder of a cluster that `hotshard up` started [default: hotshard-local]
     #[arg(long)]

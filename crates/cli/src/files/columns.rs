@@ -40,7 +40,7 @@ impl ColumnOptions {
 }
 
 /// Where each column that is read stands.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Layout {
     pub names: Vec<String>,
     pub key: usize,

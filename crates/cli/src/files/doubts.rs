@@ -37,6 +37,13 @@ impl Notes {
         }
     }
 
+    /// Adds the notes on a later part of the file.
+    pub fn append(&mut self, later: Self) {
+        for (remark, text) in later.kinds.into_iter().zip(later.texts) {
+            self.add(|| text[..text.len() - remark.len() - " ".len()].into(), remark);
+        }
+    }
+
     /// The notes that have been added since the last call.
     pub fn fresh(&mut self) -> &[String] {
         &self.texts[std::mem::replace(&mut self.taken, self.texts.len())..]

@@ -4,6 +4,7 @@
 //! alone cannot tell, so such a row is compared with its key before it replaces it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use hotshard_format::fields::Fields;
@@ -12,6 +13,7 @@ use hotshard_format::write::{Expiry, parse_counter};
 use memchr::memchr;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::distinct::Distinct;
 use super::doubts::is_stand_in;
 use super::expiry::TTL;
 use super::{Notes, Place, Row, Rows, quoted};
@@ -53,6 +55,10 @@ pub struct Columns {
     names: BTreeSet<u64>,
     /// Those of the fields that hold a counter, and of the keys that do, up to their first colon.
     counters: BTreeSet<u64>,
+    /// Those that some row stores, as far as [`Self::of`] has read.
+    pub keys: Distinct,
+    /// Of the keys and values of those rows.
+    pub bytes: u64,
 }
 
 fn add(names: &mut BTreeSet<u64>, name: u64) {
@@ -65,8 +71,14 @@ impl Columns {
     /// Reads to the end.
     pub fn of(rows: &mut dyn Rows) -> Result<Self> {
         let (mut columns, mut notes) = (Self::default(), Notes::default());
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         while let Some(mut row) = rows.next_row(&mut notes)? {
             columns.compare(&mut row);
+            let has_expired = matches!(row.expiry, Expiry::At(at) if u128::from(at.0) <= now);
+            if !row.deletes() && !row.is_skipped() && !has_expired {
+                columns.keys.add(&row.key);
+                columns.bytes += (row.key.len() + row.value.len()) as u64;
+            }
         }
         Ok(columns)
     }
@@ -104,6 +116,8 @@ impl Columns {
     pub fn merge(mut self, other: Self) -> Self {
         self.names.extend(other.names);
         self.counters.extend(other.counters);
+        self.keys.merge(&other.keys);
+        self.bytes += other.bytes;
         Self { has_expiry: self.has_expiry || other.has_expiry, ..self }
     }
 }

@@ -1,8 +1,10 @@
 //! The files that `load` reads and `dump` writes. Each is streamed, one row at a time.
 
+pub mod ahead;
 mod columns;
 pub mod compression;
 mod csv;
+mod distinct;
 mod doubts;
 pub mod dump;
 mod expiry;
@@ -114,6 +116,15 @@ impl Row<'_> {
         ensure!(self.key.len() <= MAX_KEY, Error::KeyTooLong);
         ensure!(self.value.len() <= MAX_VALUE, Error::ValueTooLong);
         Ok(self)
+    }
+
+    /// Appends its key and its value. Returns where each begins, and where the value ends.
+    #[inline]
+    pub fn append_to(&self, bytes: &mut Vec<u8>) -> [usize; 3] {
+        [&[][..], &self.key, &self.value].map(|part| {
+            bytes.extend_from_slice(part);
+            bytes.len()
+        })
     }
 
     /// As in the store, a hash with no fields does not exist.

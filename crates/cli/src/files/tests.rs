@@ -270,10 +270,64 @@ fn a_csv_file_passes_in_parts_only_if_it_does_in_order() {
         std::fs::write(&file, [b"key,value\n", &rows(place)[..], odd, &rows(8 - place)].concat())
             .unwrap();
         let [whole, cut @ ..] = [1, 2, 3, 8].map(|parts| {
-            parts::check(file.path(), parts, &options, &indicatif::ProgressBar::hidden()).is_some()
+            parts::check(file.path(), (parts, 3), &options, &indicatif::ProgressBar::hidden())
+                .is_some()
         });
         assert_eq!(whole, passes.unwrap_or(true), "{odd:?}");
         assert!(passes.is_none() || cut == [whole; 3], "{odd:?} after {place} rows: {cut:?}");
+    }
+}
+
+#[test]
+fn parts_give_the_rows_lines_and_notes_that_reading_in_order_does() {
+    let (options, bar) = (Flags::parse_from(["load"]).options, indicatif::ProgressBar::hidden());
+    let told = |mut rows: Box<dyn Rows>, mut notes: Notes| {
+        let show = || rows.next_row(&mut notes).unwrap().map(|row| format!("{row:?}"));
+        (Vec::from_iter(std::iter::from_fn(show)), notes.into_all())
+    };
+    let csv = "\u{feff}key;value\r\n".to_owned()
+        + &"a:1;one\r\n\nb:2;\"two\nc:3;lines\"\nd:4;x\re:5;y\n".repeat(9)
+        + "Total;1,200\nf:6;unended";
+    let line = |key| format!("{{\"key\": \"{key}\", \"value\": \"v\"}}\n\n");
+    let jsonl = line("a").repeat(20) + &line("Total").repeat(9);
+    for (suffix, text) in [(".csv", csv), (".jsonl", jsonl)] {
+        let file = tempfile::Builder::new().suffix(suffix).tempfile().unwrap();
+        std::fs::write(&file, &text).unwrap();
+        let mut notes = Notes::default();
+        let in_order = told(open_path(file.path(), &options, &mut notes, &bar).unwrap(), notes);
+        assert!(in_order.0.len() > 20 && !in_order.1.is_empty());
+        let cut = |count| parts::check(file.path(), (count, 3), &options, &bar).unwrap().1;
+        for count in 5..30 {
+            assert_eq!(told(cut(count).read(3, &bar).unwrap(), Notes::default()), in_order);
+        }
+        let parts = cut(9);
+        std::fs::write(&file, &text[..100]).unwrap();
+        assert!(parts.read(3, &bar).is_none());
+    }
+}
+
+#[test]
+fn a_file_that_is_read_ahead_gives_the_same_rows_notes_and_fault() {
+    let (options, bar) = (Flags::parse_from(["load"]).options, indicatif::ProgressBar::hidden());
+    let told = |open: &dyn Fn(&mut Notes) -> Result<Box<dyn Rows>>| {
+        let (mut notes, mut all) = (Notes::default(), Vec::new());
+        let end = open(&mut notes).and_then(|mut rows| {
+            while let Some(row) = rows.next_row(&mut notes)? {
+                all.push(format!("{row:?}"));
+            }
+            Ok(())
+        });
+        (all, notes.into_all(), end.map_err(|error| format!("{error:#}")))
+    };
+    let long = "Title\nkey,value\n".to_owned() + &"a,1\n".repeat(20_000) + "Total,2\n";
+    for text in ["", "no header", "key,value\n", &long, &(long.clone() + "b,\"open")] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let in_order = told(&|notes| open_path(file.path(), &options, notes, &bar));
+        assert!(
+            told(&|notes| ahead::Ahead::begin(file.path(), &options, 0, &bar).open(notes))
+                == in_order
+        );
     }
 }
 
@@ -283,7 +337,7 @@ fn a_check_in_parts_finds_a_fault_on_any_line() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("\u{feff}{}", lines.join("\r\n"))).unwrap();
         let options = Flags::parse_from(["load"]).options;
-        parts::check(file.path(), parts, &options, &indicatif::ProgressBar::hidden()).is_some()
+        parts::check(file.path(), (parts, 3), &options, &indicatif::ProgressBar::hidden()).is_some()
     };
     let line = |n: usize| format!(r#"{{"key": {n}, "value": "{}"}}"#, "é".repeat(n * n + 1));
     let lines: Vec<String> = (0..12).map(line).collect();

@@ -52,7 +52,7 @@ pub struct Args {
     /// Take that memory at the start, so that no request waits for a page fault
     #[arg(long)]
     prefault: bool,
-    /// The most threads that the node keeps busy, besides the Redis port's [default: 2, or 1 on one core]
+    /// Has no effect: a node works on one thread, besides the Redis port's
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
     // A fixed period gives fuller frames or shorter waits at one load, but does not follow the

@@ -131,7 +131,7 @@ fn to_file(args: &Args) -> Result<Summary> {
 
 fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let (start, stop) = (Instant::now(), Stop::on_signal()?);
-    let guests = args.membership.join()?;
+    let guests = args.membership.join(None)?;
     let outset = Outset::note(&args.membership)?;
     let era = outset.status.era.context(Error::DataLoss)?;
     let (pace, (part, parts)) = (args.rate.map(Pace::new), args.part);

@@ -22,10 +22,12 @@ use crate::files::{self, Notes, Row, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
 
-const BATCH_BYTES: usize = 128 << 10;
+const BATCH_BYTES: usize = 256 << 10;
 const QUEUED_BATCHES: usize = 16;
 /// With `--rate`, how much of a second's rows go out together.
 const PACE_STEPS: u64 = 1000;
+/// At most what a key takes in one replica besides its row: a record's head, an entry in the log, and a slot.
+const KEY_OVERHEAD: u64 = 160;
 const PREVIEW_ROWS: u64 = 10;
 const PREVIEW_FIELDS: usize = 5;
 
@@ -111,6 +113,15 @@ fn describe(row: &Row) -> String {
     format!("{} = {value}{expiry}\n", quoted(&row.key))
 }
 
+/// The keys that tables may grow for before those have come. A load that may not fit names none, so that no
+/// room goes to the slots of keys that are refused.
+fn announcement(args: &Args, source: &Source) -> Option<u64> {
+    let client = args.rate.is_none().then(|| args.membership.target.access().ok())??.client();
+    let (status, (keys, bytes)) = (client.status().ok()?.status, source.size());
+    let used = status.pool_used_bytes + 2 * (bytes + keys * KEY_OVERHEAD);
+    Some(if used <= status.pool_bytes / 4 * 3 { keys } else { 0 })
+}
+
 fn load(args: &Args, mut source: Source) -> Result<Summary> {
     let stop = Stop::on_signal()?;
     source.rows_between_updates =
@@ -121,7 +132,7 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         let earlier = || format!("earlier dumps are kept as {},", kept.join(", "));
         source.notes.add(earlier, "and may have keys that were lost before this one was made");
     }
-    let guests = args.membership.join()?;
+    let guests = args.membership.join(announcement(args, &source))?;
     let outset = Outset::note(&args.membership)?;
     // They would bring back what was spent or erased since, and the ledger would take that for news.
     let restorable = if args.ledger_keys { &[] } else { &outset.status.restorable_prefixes[..] };

@@ -3,6 +3,7 @@
 
 mod backup;
 mod census;
+pub mod disputed;
 pub mod dump;
 pub mod load;
 mod losses;
@@ -38,7 +39,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub struct Membership {
     #[command(flatten)]
     target: Target,
-    /// How many streams to run, each as a node of its own [default: half the cores, at most 4]
+    /// How many streams to run, each as a node of its own [default: a third of the cores, at most 8]
     #[arg(long, value_name = "N")]
     parallel: Option<NonZeroU8>,
     /// This machine's address, as the nodes reach it [default: the one facing the coordinators]
@@ -50,18 +51,18 @@ pub struct Membership {
 struct Guests(Vec<Store>);
 
 impl Membership {
-    fn join(&self) -> Result<Guests> {
+    fn join(&self, loading: Option<u64>) -> Result<Guests> {
         raise_file_limit();
         let access = self.target.access()?;
         let config = Config {
             listen: self.host.map_or(Config::ANY_ADDRESS, |host| SocketAddr::new(host, 0)),
             secret: access.secret,
             memory_budget: 0,
-            tuning: Tuning { guest: true, ..Tuning::default() },
+            tuning: Tuning { guest: true, loading, ..Tuning::default() },
             ..Config::new(&access.coordinators)
         };
         let cores = thread::available_parallelism()?.get();
-        let count = self.parallel.map_or((cores / 2).clamp(1, 4), |count| count.get().into());
+        let count = self.parallel.map_or(cores.div_ceil(3).min(8), |count| count.get().into());
         let stores = (0..count).map(|_| Store::join(config.clone()));
         let stores = stores.collect::<Result<Vec<_>, _>>()?;
         if let Some(late) = stores.iter().find(|store| !store.wait_ready(JOIN_PATIENCE)) {

@@ -12,11 +12,12 @@ use hotshard_client::{
     Condition, Done, Error, Expiry, Fields, Job, Kind, Pipeline, REMEMBER_IDS_FOR, REQUEST_LIMIT,
     Write,
 };
-use hotshard_ledger::{Present, Saved, Value};
+use hotshard_ledger::{End, Id, Ids, Present, Saved, Value};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::losses::Outset;
+use super::summary::plural;
 use super::{Membership, PAUSE, allow_retry, flush_and_wait, pipeline};
 use crate::files::quoted;
 use crate::output::Output;
@@ -52,6 +53,10 @@ struct Summary {
     deleted: u64,
     /// Those whose live values stay.
     kept: u64,
+    /// Those that are absent although an earlier restore has ended.
+    left_absent: u64,
+    /// Those that may have changed in a gap.
+    doubtful: u64,
     ids: u64,
     last_change_ms: Option<u64>,
 }
@@ -59,7 +64,7 @@ struct Summary {
 pub fn run(mut args: Args) -> Result<()> {
     let saved = Saved::open(&args.data).context("nothing was restored")?;
     args.membership.parallel = Some(std::num::NonZeroU8::MIN);
-    let guests = args.membership.join()?;
+    let guests = args.membership.join(None)?;
     let outset = Outset::note(&args.membership)?;
     let present = Present::of(&outset.status)
         .context("the cluster has lost data; run `hotshard accept-loss`, and then this again")?;
@@ -68,20 +73,21 @@ pub fn run(mut args: Args) -> Result<()> {
         Restorer { pipeline: pipeline(&guests.0[0]), open, last_token, bytes, summary };
     let span = Duration::from_secs(args.remember_ids.into()) + SLACK;
     let keys = saved.selection.clone();
-    let ended = saved.each(present, span, |key, value, ids| {
+    let ended = saved.each(present, span, |key, value, Ids { all: ids, whole_to }| {
         let last = value.map(|value| last_step(value, args.replace));
-        restorer.add(Key { key: key.into(), ids, last, steps: Vec::new(), failing_since: None })
+        let (steps, failing_since) = Default::default();
+        restorer.add(Key { key: key.into(), ids, whole_to, last, steps, failing_since })
     });
     let ended =
         ended.and_then(|ended| restorer.wait_until(|it| it.open.is_empty()).map(|()| ended));
-    let last_change_ms =
-        ended.context("the restore is incomplete; it is safe to run it again")?.map(|it| it.0);
+    let End { time, doubtful, .. } =
+        ended.context("the restore is incomplete; it is safe to run it again")?;
     outset.report_restored(keys)?;
     ensure!(
         outset.has_kept_writes()?,
         "data is lost or out of reach; see `hotshard status`, and then run this again"
     );
-    let summary = Summary { last_change_ms, ..restorer.summary };
+    let summary = Summary { last_change_ms: time.map(|it| it.0), doubtful, ..restorer.summary };
     args.output.report(&summary, summary.text())
 }
 
@@ -99,12 +105,23 @@ fn last_step(value: Option<Value>, replaces: bool) -> Write {
 
 impl Summary {
     fn text(&self) -> String {
-        let Self { restored, deleted, kept, ids, .. } = self;
-        let mut text =
-            format!("Restored {restored} keys and {ids} ids. {deleted} keys stay deleted.");
+        let Self { restored, deleted, kept, left_absent, doubtful, ids, .. } = self;
+        let [restored, ids, deleted] = [(restored, "key"), (ids, "id"), (deleted, "delete")]
+            .map(|(&count, noun)| plural(count, noun));
+        let mut text = format!("Restored {restored}, {ids} and {deleted}.");
         if *kept > 0 {
             text += &format!(
                 "\n{kept} keys keep their live values. If those came from an older dump, run this again with --replace."
+            );
+        }
+        if *left_absent > 0 {
+            text += &format!(
+                "\n{left_absent} keys stay absent, since they may have been deleted after an earlier restore. If that had the wrong folder, run this again with --replace."
+            );
+        }
+        if *doubtful > 0 {
+            text += &format!(
+                "\nThe ledger's values of {doubtful} keys may be out of date, since its scan after a gap had not ended."
             );
         }
         if let Some(millis) = self.last_change_ms {
@@ -120,7 +137,8 @@ impl Summary {
 /// What a key has yet to be sent, and the list that is under way.
 struct Key {
     key: Vec<u8>,
-    ids: Vec<u8>,
+    ids: Vec<Id>,
+    whole_to: Option<Id>,
     last: Option<Write>,
     steps: Vec<Write>,
     failing_since: Option<Instant>,
@@ -129,14 +147,12 @@ struct Key {
 impl Key {
     /// Makes the next list, unless all is sent.
     fn go_on(&mut self) -> bool {
-        self.steps.clear();
-        while let Some(&seen) = self.ids.last_chunk().filter(|_| self.steps.len() < IDS_IN_LIST) {
-            self.steps.push(Write::Remember(seen));
-            self.ids.truncate(self.ids.len() - seen.len());
-        }
-        self.steps.extend(self.last.take_if(|_| self.ids.is_empty()));
+        let left = self.ids.len().saturating_sub(IDS_IN_LIST);
+        self.steps = vec![Write::Restoring { up_to: self.whole_to.filter(|_| left == 0) }];
+        self.steps.extend(self.ids.drain(left..).rev().map(Write::Remember));
+        self.steps.extend(self.last.take_if(|_| left == 0));
         self.failing_since = None;
-        !self.steps.is_empty()
+        self.steps.len() > 1
     }
 
     fn bytes(&self) -> usize {
@@ -188,13 +204,14 @@ impl Restorer {
         match result.and_then(|list| list.steps().last().expect("a list has steps")) {
             Ok(last) => {
                 let summary = &mut self.summary;
-                for step in &key.steps {
+                for step in &key.steps[1..] {
                     match step {
                         Write::Remember(_) => summary.ids += 1,
                         Write::Delete { .. } => summary.deleted += 1,
                         _ if last.applied => summary.restored += 1,
                         _ if last.existed => summary.kept += 1,
-                        _ => summary.deleted += 1,
+                        Write::Describe => summary.deleted += 1,
+                        _ => summary.left_absent += 1,
                     }
                 }
                 if !key.go_on() {

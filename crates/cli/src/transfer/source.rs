@@ -1,5 +1,6 @@
 //! The files of a load, read one after another.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,12 +12,16 @@ use indicatif::ProgressBar;
 use super::census::Counts;
 use super::summary::Summary;
 use super::{Progress, progress_bar};
+use crate::files::ahead::Ahead;
+use crate::files::parts::{self, PART_BYTES, Parts};
 use crate::files::{self, Columns, Empty, Notes, Options, Row, Rows};
 use crate::output::note;
 use crate::stdio;
 
 const ROWS_BETWEEN_UPDATES: u64 = 4096;
-const CHECK_THREADS: usize = 8;
+const MOST_THREADS: usize = 16;
+/// The rows that are parsed ahead of their turn, of each file that a thread has begun.
+const AHEAD_BYTES: usize = 32 << 20;
 
 pub struct Source<'a> {
     pub files: &'a [PathBuf],
@@ -24,6 +29,8 @@ pub struct Source<'a> {
     pub notes: Notes,
     /// What the check has found, and the rows so far.
     columns: Columns,
+    /// By index, the files that it has cut into parts.
+    parts: BTreeMap<usize, Parts>,
     /// The rows that were left out. They are not in `progress`.
     pub skipped: u64,
     pub progress: Progress,
@@ -32,9 +39,9 @@ pub struct Source<'a> {
 
 impl<'a> Source<'a> {
     pub fn new(files: &'a [PathBuf], options: &'a Options, notes: Notes) -> Self {
-        let (columns, skipped, progress) = Default::default();
+        let (columns, parts, skipped, progress) = Default::default();
         let rows_between_updates = ROWS_BETWEEN_UPDATES;
-        Self { files, options, notes, columns, skipped, progress, rows_between_updates }
+        Self { files, options, notes, columns, parts, skipped, progress, rows_between_updates }
     }
 
     fn bar(&self, verb: &'static str) -> Result<ProgressBar> {
@@ -44,13 +51,16 @@ impl<'a> Source<'a> {
     /// `None` for one of several files that is empty, as a part with no rows is.
     fn open(
         &self,
-        path: &Path,
+        (path, begun): (&Path, Option<Ahead>),
         notes: &mut Notes,
         bar: &ProgressBar,
     ) -> Result<Option<Box<dyn Rows>>> {
-        let rows = match path == Path::new("-") {
-            true => files::open(stdio::as_file(io::stdin())?, path, self.options, notes),
-            false => files::open_path(path, self.options, notes, bar),
+        let rows = match begun {
+            Some(ahead) => ahead.open(notes),
+            None if path == Path::new("-") => {
+                files::open(stdio::as_file(io::stdin())?, path, self.options, notes)
+            }
+            None => files::open_path(path, self.options, notes, bar),
         };
         match rows {
             Err(error) if error.is::<Empty>() && self.files.len() > 1 => Ok(None),
@@ -60,41 +70,56 @@ impl<'a> Source<'a> {
 
     /// Reads all files but pipes, on several threads. The load that follows prints the notes.
     pub fn check(&mut self) -> Result<()> {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS);
-        let (bar, next) = (self.bar("checking")?, AtomicUsize::new(0));
+        let (threads, bar, next) = (threads(), self.bar("checking")?, AtomicUsize::new(0));
         let work = || {
-            let mut all = Columns::default();
+            let (mut all, mut cut) = (Columns::default(), Vec::new());
             while let nth = next.fetch_add(1, Ordering::Relaxed)
                 && let Some(path) = self.files.get(nth)
             {
                 let found = self.check_file(path, threads.div_ceil(self.files.len()), &bar);
-                all = all.merge(found.map_err(|error| {
+                let (columns, parts) = found.map_err(|error| {
                     next.store(self.files.len(), Ordering::Relaxed);
                     (nth, error.context(path.display().to_string()))
-                })?);
+                })?;
+                all = all.merge(columns);
+                cut.extend(parts.map(|parts| (nth, parts)));
             }
-            Ok(all)
+            Ok((all, cut))
         };
         let mut found: Vec<Result<_, (usize, anyhow::Error)>> = thread::scope(|scope| {
             let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
             workers.into_iter().map(|it| it.join().expect("no file causes a panic")).collect()
         });
         found.sort_by_key(|result| result.as_ref().err().map(|(nth, _)| *nth));
-        let merge = |all: Columns, more: Result<_, _>| more.map(|more| all.merge(more));
-        self.columns = found.into_iter().try_fold(Columns::default(), merge).map_err(|it| it.1)?;
+        for result in found {
+            let (columns, cut) = result.map_err(|it| it.1)?;
+            self.columns = columns.merge(std::mem::take(&mut self.columns));
+            self.parts.extend(cut);
+        }
         Ok(())
     }
 
-    fn check_file(&self, path: &Path, threads: usize, bar: &ProgressBar) -> Result<Columns> {
+    /// About how many distinct keys the check has found to store, and the bytes of their rows.
+    pub fn size(&self) -> (u64, u64) {
+        (self.columns.keys.count(), self.columns.bytes)
+    }
+
+    fn check_file(
+        &self,
+        path: &Path,
+        threads: usize,
+        bar: &ProgressBar,
+    ) -> Result<(Columns, Option<Parts>)> {
         // A pipe can be read only once.
         if path == Path::new("-") || path.exists() && !path.is_file() {
-            return Ok(Columns::default());
+            return Ok(Default::default());
         }
-        if let Some(columns) = files::parts::check(path, threads as u64, self.options, bar) {
-            return Ok(columns);
+        let count = length(path).unwrap_or(0).div_ceil(PART_BYTES);
+        if let Some((columns, parts)) = parts::check(path, (count, threads), self.options, bar) {
+            return Ok((columns, Some(parts).filter(Parts::are_several)));
         }
-        let rows = self.open(path, &mut Notes::default(), bar)?;
-        rows.map_or_else(|| Ok(Columns::default()), |mut rows| Columns::of(&mut *rows))
+        let rows = self.open((path, None), &mut Notes::default(), bar)?;
+        Ok((rows.map(|mut rows| Columns::of(&mut *rows)).transpose()?.unwrap_or_default(), None))
     }
 
     /// Gives each row to `take`, with its file's index and its number among all rows, from 1.
@@ -104,24 +129,42 @@ impl<'a> Source<'a> {
         mut take: impl FnMut(usize, u64, &Row) -> Result<()>,
     ) -> Result<()> {
         let (bar, mut notes) = (self.bar(verb)?, std::mem::take(&mut self.notes));
+        let mut ahead = BTreeMap::new();
         for (nth, path) in self.files.iter().enumerate() {
+            self.begin_ahead(nth, &mut ahead, &bar);
             notes.file = (self.files.len() > 1).then(|| path.clone());
-            self.read_file(path, &mut notes, &bar, |number, row| take(nth, number, row))
-                .with_context(|| path.display().to_string())?;
+            self.read_file((nth, ahead.remove(&nth)), &mut notes, &bar, |number, row| {
+                take(nth, number, row)
+            })
+            .with_context(|| path.display().to_string())?;
         }
         notes.file = None;
         self.notes = notes;
         Ok(())
     }
 
+    /// Has a thread at work on each of the next few files, unless it is in parts or is a pipe.
+    fn begin_ahead(&self, first: usize, ahead: &mut BTreeMap<usize, Ahead>, bar: &ProgressBar) {
+        for (nth, path) in self.files.iter().enumerate().skip(first).take(threads() / 2) {
+            if !self.parts.contains_key(&nth) && path != Path::new("-") && path.is_file() {
+                let begin = || Ahead::begin(path, self.options, AHEAD_BYTES, bar);
+                ahead.entry(nth).or_insert_with(begin);
+            }
+        }
+    }
+
     fn read_file(
         &mut self,
-        path: &Path,
+        (nth, begun): (usize, Option<Ahead>),
         notes: &mut Notes,
         bar: &ProgressBar,
         mut take: impl FnMut(u64, &Row) -> Result<()>,
     ) -> Result<()> {
-        let Some(mut rows) = self.open(path, notes, bar)? else {
+        let rows = match self.parts.remove(&nth).and_then(|it| it.read(threads() / 2, bar)) {
+            None => self.open((&self.files[nth], begun), notes, bar)?,
+            in_parts => in_parts,
+        };
+        let Some(mut rows) = rows else {
             notes.add(|| "the file".into(), "is empty");
             return Ok(());
         };
@@ -160,4 +203,8 @@ impl<'a> Source<'a> {
 
 fn length(path: &Path) -> Option<u64> {
     path.metadata().ok().filter(|metadata| metadata.is_file()).map(|metadata| metadata.len())
+}
+
+fn threads() -> usize {
+    thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hint::black_box;
 use std::mem;
 use std::rc::Rc;
 use std::sync::mpsc::Receiver;
@@ -20,10 +21,11 @@ use super::{PAUSE, allow_retry, flush_and_wait, pipeline};
 use crate::files::{Gaps, Row, quoted};
 
 /// No more rows are taken while this much is held.
-const WINDOW_BYTES: usize = 2 << 20;
+const WINDOW_BYTES: usize = 3 << 20;
 
-/// What a row counts for besides its key and value.
-const ROW_OVERHEAD: usize = 128;
+/// What a row counts for besides its key and value. The window then has about twice the rows that a node
+/// keeps under way. More would only queue there, and leave the caches.
+const ROW_OVERHEAD: usize = 768;
 
 /// Rows in the file's order. They share one buffer, because freeing each of them on another thread
 /// would slow the one thread that reads the file.
@@ -47,10 +49,7 @@ struct Head {
 
 impl Batch {
     pub fn push(&mut self, hash: u64, file: usize, row: &Row) {
-        let bounds = [&[][..], &row.key, &row.value].map(|part| {
-            self.bytes.extend_from_slice(part);
-            self.bytes.len() as u32
-        });
+        let bounds = row.append_to(&mut self.bytes).map(|at| at as u32);
         let &Row { kind, expiry, merges, gaps, .. } = row;
         self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file });
     }
@@ -71,6 +70,8 @@ struct Held {
     batch: Rc<Batch>,
     index: u32,
     stage: Stage,
+    /// If its write succeeds, it is stored. By then the row has left the caches, and is not read again.
+    is_plain: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +84,20 @@ enum Stage {
 }
 
 impl Held {
+    fn new(batch: Rc<Batch>, index: u32, live: Live<'_>) -> Self {
+        let held = Self { batch, index, stage: Stage::Fresh, is_plain: false };
+        let row = held.row();
+        let is_plain =
+            held.replaces(live) && !row.deletes() && !matches!(row.expiry, Expiry::At(_));
+        Self { is_plain, ..held }
+    }
+
+    /// Whether it is stored whatever its key holds.
+    fn replaces(&self, live: Live<'_>) -> bool {
+        !matches!(live, Live::Keep) && !self.row().merges && !self.looks_first(live)
+    }
+
+    #[inline]
     fn row(&self) -> Row<'_> {
         let Head { bounds, kind, expiry, merges, gaps, .. } = self.batch.rows[self.index as usize];
         let part =
@@ -161,6 +176,8 @@ pub fn run(
         writer.retry_due();
         flush_and_wait(&mut writer.pipeline);
         writer.pipeline.drain(&mut results);
+        // A pass with nothing else in it lets the cache misses overlap.
+        black_box(results.iter().filter(|(hash, _)| writer.flights[hash].held.is_plain).count());
         results.drain(..).try_for_each(|(hash, done)| writer.finish(hash, done))?;
         writer.fates.drain(..).for_each(|(hash, fate)| census.add(hash, fate));
     }
@@ -171,7 +188,7 @@ impl Writer<'_> {
         self.held_bytes += batch.weight();
         let batch = Rc::new(batch);
         for (index, &Head { hash, .. }) in (0..).zip(&batch.rows) {
-            let held = Held { batch: batch.clone(), index, stage: Stage::Fresh };
+            let held = Held::new(batch.clone(), index, self.live);
             match self.flights.entry(hash) {
                 Entry::Vacant(vacant) => {
                     let flight = Flight {
@@ -184,9 +201,7 @@ impl Writer<'_> {
                 }
                 Entry::Occupied(occupied) => {
                     let (behind, row) = (&mut occupied.into_mut().behind, held.row());
-                    let replaces = !matches!(self.live, Live::Keep)
-                        && !row.merges
-                        && !held.looks_first(self.live);
+                    let replaces = held.replaces(self.live);
                     let is_moot = |last: &mut Held| last.row().key == row.key && replaces;
                     self.held_bytes -= behind.pop_back_if(is_moot).map_or(0, Held::end);
                     behind.push_back(held);
@@ -208,10 +223,11 @@ impl Writer<'_> {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
-        let looked = flight.held.looks_first(self.live);
+        let looked = !flight.held.is_plain && flight.held.looks_first(self.live);
         // A list succeeds even if its steps fail.
         let failure = result.as_ref().ok().and_then(|it| it.steps().find_map(Result::err));
         let fate = match failure.map_or(result, Err) {
+            Ok(_) if flight.held.is_plain => Fate::Stored,
             Ok(outcome) => match (self.live, outcome.steps().next().and_then(Result::ok)) {
                 (Live::Spare(spared), Some(ref found))
                     if looked && let Some(live) = found.inspected() =>

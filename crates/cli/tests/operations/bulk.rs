@@ -1,6 +1,7 @@
 //! Bulk work beside live requests.
 
 mod expiry;
+mod growth;
 
 use std::thread;
 
@@ -11,11 +12,12 @@ use crate::support::{Local, eventually, succeeds};
 
 const KEYS: usize = 5000;
 
-/// How many writes the stewards have held back.
-fn yielded(local: &Local) -> usize {
+/// The sum of a counter over all nodes.
+fn counted(local: &Local, name: &str) -> usize {
+    let prefix = format!("hotshard_node_{name}_total ");
     let nodes = local.cluster.manifest().processes.iter().filter(|it| it.role == Role::Node);
     let pages = nodes.map(|node| http_get(node.metrics.unwrap(), "/metrics").unwrap().1);
-    let count = |line: &str| line.strip_prefix("hotshard_node_writes_yielded_total ")?.parse().ok();
+    let count = |line: &str| line.strip_prefix(&prefix)?.parse().ok();
     pages.map(|page| page.lines().find_map(count).unwrap_or(0_usize)).sum()
 }
 
@@ -32,10 +34,10 @@ fn a_load_and_a_long_pipeline_yield_to_a_reader_and_lose_nothing() {
     thread::scope(|scope| {
         let writer = scope.spawn(|| {
             for (write, value) in [(&load as &dyn Fn(), "loaded"), (&pipe, "piped")] {
-                let before = yielded(&local);
+                let before = counted(&local, "writes_yielded");
                 eventually("the writes yield", || {
                     write();
-                    yielded(&local) >= before + KEYS
+                    counted(&local, "writes_yielded") >= before + KEYS
                 });
                 let pair = |nth| (format!("key:{nth}").into_bytes(), value.into());
                 local.assert_holds(2, &(0..KEYS).map(pair).collect());

@@ -41,7 +41,7 @@ pub fn read_region(local: &Local, server: usize) -> Vec<u8> {
 }
 
 /// Changes one byte wherever this server holds `value`, and says whether it holds it at all.
-fn damage(local: &Local, server: usize, value: &str) -> bool {
+pub fn damage(local: &Local, server: usize, value: &str) -> bool {
     let writes: Vec<_> = memchr::memmem::find_iter(&read_region(local, server), value)
         .map(|offset| Verb::Write { offset: offset as u64, bytes: b"?" })
         .collect();

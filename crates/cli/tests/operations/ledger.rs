@@ -8,6 +8,7 @@ use hotshard_cluster::{PortRange, Role, Signal, http_get};
 use redis::{Connection, FromRedisValue};
 use serde_json::{Value, json};
 
+use crate::damage::{damage, problems};
 use crate::support::{Local, Running, eventually, fails, hotshard, succeeds};
 
 #[track_caller]
@@ -101,6 +102,28 @@ fn each_kind_of_change_is_in_the_feed_and_nothing_else_is() {
     fails(&mut hotshard(["tail", "/nowhere"]), "give the folder of a ledger");
 }
 
+#[test]
+fn each_pipelined_write_of_one_key_has_its_own_line() {
+    let local = with_ledger();
+    let (mut pipe, mut expected) = (redis::pipe(), Vec::new());
+    for value in ["a", "b", &"c".repeat(20_000), &"d".repeat(20_000), "0"] {
+        pipe.set("budget:1", value);
+        expected.push(json!({"key": "budget:1", "op": "set", "value": value}));
+    }
+    for (by, sum) in [(1, 1), (2, 3), (4, 7)] {
+        pipe.incr("budget:1", by);
+        expected.push(json!({"key": "budget:1", "op": "increment", "amount": by, "value": sum}));
+    }
+    pipe.del("budget:1").exec(&mut local.redis(0)).unwrap();
+    expected.push(json!({"key": "budget:1", "op": "delete"}));
+    let mut lines = Vec::new();
+    while lines.last() != expected.last() {
+        lines.extend(tail(&local, "ledger-0", 1));
+    }
+    assert_eq!(lines.len(), expected.len());
+    assert_eq!(lines, expected);
+}
+
 fn spend_9000_times(local: &Local) {
     let store = local.embed();
     for first in (0..9000).step_by(1000) {
@@ -114,8 +137,8 @@ fn spend_9000_times(local: &Local) {
     store.leave(crate::support::PATIENCE);
 }
 
-fn is_refused_as_lost(redis: &mut Connection, key: &str, id: &str) -> bool {
-    let result = redis::cmd("HS.SPEND").arg((key, 1, id)).exec(redis);
+fn is_refused_as_lost(redis: &mut Connection, line: &str) -> bool {
+    let result = redis::Cmd::new().arg(Vec::from_iter(line.split(' '))).exec(redis);
     result.is_err_and(|error| error.code() == Some("DATALOSS"))
 }
 
@@ -141,8 +164,10 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
     (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
     (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
-    succeeds(&mut local.command("accept-loss"));
+    assert!(succeeds(&mut local.command("accept-loss")).contains("hotshard restore"));
     local.wait_serving();
+    let is_awaited = || local.json("status")["warnings"].to_string().contains("hotshard restore");
+    assert!(is_awaited());
     let (data, dump) = (local.path("ledger-0"), local.path("old.dump"));
     let check = |cluster: &Local, of_second: i64| {
         let redis = &mut cluster.redis(1);
@@ -163,20 +188,34 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     ask::<()>(&mut local.redis(0), "SET budget:2 5000");
     assert_eq!(local.json("load old.dump --if-absent")["skipped"], 4);
     // A restore has come only as far as the first list of a key's ids.
-    let (store, first) = (local.embed(), Write::Atomic(vec![Write::Remember([1; _])]));
+    let first = Write::Atomic(vec![Write::Restoring { up_to: None }, Write::Remember([1; _])]);
+    let store = local.embed();
     eventually("the list is taken", || store.write("budget:busy", first.clone()).wait().is_ok());
     store.leave(crate::support::PATIENCE);
     eventually("a later id is refused", || {
-        is_refused_as_lost(&mut local.redis(0), "budget:busy", "8999")
+        is_refused_as_lost(&mut local.redis(0), "HS.SPEND budget:busy 1 8999")
     });
+    // Each of these would leave a wrong balance, or be undone.
+    for line in [
+        "INCRBY budget:1 5",
+        "INCRBY budget:busy 5",
+        "SET budget:1 5 NX",
+        "HINCRBY user:2 a 1",
+        "DEL budget:1",
+        "DEL budget:2",
+    ] {
+        assert!(is_refused_as_lost(&mut local.redis(0), line), "{line}");
+    }
+    assert_eq!(ask::<i64>(&mut local.redis(0), "INCRBY budget:2 0"), 5000);
     let summary = local.json("restore ledger-0");
+    assert!(!is_awaited());
     assert_eq!(["restored", "deleted", "ids"].map(|it| summary[it].clone()), [3, 1, 9004]);
     check(&local, 5000);
     // A key that the ledger has not heard of had no ids, but any other may have had some.
     let redis = &mut local.redis(2);
     ask::<()>(redis, "MSET budget:new 9 unfollowed 9");
     assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:new 1 bid-1"), (1, 8));
-    assert!(is_refused_as_lost(redis, "unfollowed", "bid-1"));
+    assert!(is_refused_as_lost(redis, "HS.SPEND unfollowed 1 bid-1"));
 
     // The ledger has followed the restore, and now serves a new cluster that was loaded first.
     tail(&local, "ledger-0", 6);
@@ -188,6 +227,95 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     succeeds(new.command("restore --replace").arg(data));
     succeeds(new.command("load").arg(dump));
     check(&new, 5000);
+}
+
+#[test]
+fn a_second_restore_undoes_no_delete() {
+    let old = with_ledger();
+    ask::<()>(&mut old.redis(0), "SET budget:1 100");
+    ask::<()>(&mut old.redis(0), "HSET user:1 a 1");
+    tail(&old, "ledger-0", 2);
+    let data = old.path("ledger-0");
+    let Local { cluster, dir: _dir } = old;
+    drop(cluster);
+    let new = Local::start();
+    for (line, restored) in [("restore", 2), ("restore", 0), ("restore --replace", 2)] {
+        let text = succeeds(new.command(line).arg(&data));
+        assert_eq!(ask::<i64>(&mut new.redis(0), "DEL budget:1 user:1"), restored, "{text}");
+        assert_eq!(text.contains("2 keys stay absent"), restored == 0, "{text}");
+    }
+}
+
+/// The busy budget loses its steward and the first chunk of its ids, which is then accepted.
+fn lose_a_chunk(local: &mut Local) {
+    change_stewards(local);
+    let chunk = "budget:busy\0\0\0\0\0\0\0\0";
+    // The cleaner may copy it meanwhile.
+    eventually("no copy is left", || {
+        (0..6).filter(|nth| damage(local, nth % 3, chunk)).count() == 0
+    });
+    eventually("the loss shows", || {
+        is_refused_as_lost(&mut local.redis(0), "HS.SPEND budget:busy 1 new")
+            && problems(local).contains("no good replica")
+    });
+    succeeds(&mut local.command("accept-loss"));
+}
+
+fn with_a_busy_budget() -> Local {
+    let local = Local::with(|spec| {
+        (spec.ledger, spec.memory) = (vec!["budget:".into()], 128 << 20);
+        spec.add_flags(Role::Node, ["--remember-ids=3600"]);
+    });
+    ask::<()>(&mut local.redis(0), "SET budget:busy 10001");
+    ask::<()>(&mut local.redis(0), "HS.SPEND budget:busy 1 first");
+    tail(&local, "ledger-0", 2);
+    local
+}
+
+/// Its log is trimmed too, so that no recovery meets the damage.
+fn change_stewards(local: &mut Local) {
+    for node in 0..3 {
+        local.cluster.signal(Role::Node, node, Signal::TERM).unwrap();
+        local.cluster.wait_exit(Role::Node, node, crate::support::PATIENCE).unwrap();
+        local.cluster.restart(Role::Node, node).unwrap();
+        local.wait_serving();
+    }
+}
+
+#[test]
+fn a_budget_that_outlived_some_ids_and_its_steward_takes_spends_once_it_is_restored() {
+    let mut local = with_a_busy_budget();
+    spend_9000_times(&local);
+    tail(&local, "ledger-0", 9000);
+    lose_a_chunk(&mut local);
+    assert_eq!(local.json("restore ledger-0 --remember-ids=3600")["restored"], 0);
+    for (id, left) in [("new", 999), ("newer", 998)] {
+        let (redis, line) = (&mut local.redis(0), format!("HS.SPEND budget:busy 1 {id}"));
+        eventually("a new id is taken", || !is_refused_as_lost(redis, &line));
+        assert_eq!(ask::<(i64, i64)>(redis, &line), (1, left));
+        for nth in (0..9000).step_by(250) {
+            let repeat = format!("HS.SPEND budget:busy 1 {nth}");
+            assert_eq!(ask::<(i64, i64)>(redis, &repeat), (1, 9999 - nth));
+        }
+        change_stewards(&mut local);
+    }
+}
+
+#[test]
+fn a_ledger_that_lacks_the_lost_ids_vouches_for_none_however_often_it_is_restored() {
+    let mut local = with_a_busy_budget();
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    spend_9000_times(&local);
+    lose_a_chunk(&mut local);
+    let redis = &mut local.redis(0);
+    assert!(is_refused_as_lost(redis, "INCRBY budget:new 1"));
+    succeeds(&mut local.command("accept-loss --no-restore"));
+    eventually("a new key is taken", || !is_refused_as_lost(redis, "INCRBY budget:new 1"));
+    for _ in 0..2 {
+        succeeds(&mut local.command("restore ledger-0 --remember-ids=3600"));
+        eventually("it is refused", || is_refused_as_lost(redis, "HS.SPEND budget:busy 1 500"));
+    }
+    assert_eq!(ask::<i64>(redis, "GET budget:busy"), 1000);
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use std::fs;
 
 use hotshard_cluster::{Cluster, Role, Signal, Spec, http_get};
+use serde_json::Value;
 
-use crate::support::{Local, PROGRAM, eventually, fails};
+use crate::support::{Local, PROGRAM, eventually};
 
 fn is_ready(cluster: &Cluster, role: Role, index: usize) -> bool {
     let answer = http_get(cluster.process(role, index).metrics.unwrap(), "/ready");
@@ -49,10 +50,17 @@ fn a_roll_that_waits_for_the_status_check_loses_nothing() {
 #[test]
 fn the_check_fails_from_the_moment_that_any_process_stops() {
     let local = Local::start();
+    let nodes = local.cluster.manifest().of(Role::Node).count();
     for role in [Role::MemoryServer, Role::Coordinator, Role::Node] {
         eventually("all is well", || passes_check(&local));
         local.cluster.signal(role, 1, Signal::STOP).unwrap();
-        fails(&mut local.command("status --check"), "not healthy");
+        let check = local.command("status --check --json").output().unwrap();
+        let status: Value = serde_json::from_slice(&check.stdout).unwrap();
+        // A check that is slow to start may find the node evicted, and its shards recovered.
+        let is_over = role == Role::Node && status["nodes"] == nodes - 1;
+        assert!(status["healthy"] == false || is_over, "{role}: {status}");
+        assert_eq!(status["healthy"], check.status.success());
+        assert!(is_over || String::from_utf8(check.stderr).unwrap().contains("not healthy"));
         local.cluster.signal(role, 1, Signal::CONT).unwrap();
     }
 }
@@ -95,7 +103,15 @@ fn a_new_cluster_forms_if_each_server_starts_only_when_the_one_before_is_ready()
     let mut spec = Spec { shards: 64, ..Spec::new(PROGRAM, dir.path()) };
     spec.add_flags(Role::MemoryServer, ["--no-prefault"]);
     let mut cluster = Cluster::launch(spec).unwrap();
-    (0..3).for_each(|index| cluster.kill(Role::MemoryServer, index).unwrap());
+    // The cluster may have formed already, so all of it begins again.
+    let each = |role| (0..3).map(move |index| (role, index));
+    let others = || each(Role::Node).chain(each(Role::Coordinator));
+    for (role, index) in others().chain(each(Role::MemoryServer)) {
+        cluster.kill(role, index).unwrap();
+        let data = cluster.process(role, index).data.iter().filter(|it| it.exists());
+        data.for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+    others().for_each(|(role, index)| cluster.restart(role, index).unwrap());
     for index in 0..3 {
         cluster.restart(Role::MemoryServer, index).unwrap();
         eventually("it is ready", || is_ready(&cluster, Role::MemoryServer, index));

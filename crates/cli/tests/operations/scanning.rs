@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use hotshard_client::{REQUEST_LIMIT, Store};
+use hotshard_client::{Done, Job, REQUEST_LIMIT, Store};
 use hotshard_cluster::Role;
 use redis::Commands;
 
@@ -46,6 +46,32 @@ fn a_client_that_keeps_the_cursor_in_a_double_gets_every_key_once() {
     }
     keys.sort();
     assert!(cursor == 0.0 && keys.iter().eq(content.keys()));
+}
+
+#[test]
+fn the_port_lists_keys_without_reading_long_values() {
+    let local = Local::with(|spec| spec.shards = 4);
+    let (store, mut port) = (local.embed(), local.redis(0));
+    let mut keys = BTreeSet::from_iter((0..40).map(|nth| nth.to_string()));
+    keys.iter().for_each(|key| port.set::<_, _, ()>(key, vec![7u8; 200_000]).unwrap());
+    let (mut pipeline, mut done) = (store.pipeline(|| {}), Vec::new());
+    eventually("one page has far more than the 1 MiB that it may read", || {
+        pipeline.submit(0, Job::ScanKeys { cursor: 0, count: 100 }, REQUEST_LIMIT);
+        pipeline.flush();
+        pipeline.drain(&mut done);
+        done.iter().any(|it| matches!(&it.1, Done::Scan(Ok(page)) if page.entries.len() == 40))
+    });
+    // This record's start is longer than what is read of it at first.
+    let () = port.set("k".repeat(4000), vec![7u8; 200_000]).unwrap();
+    keys.insert("k".repeat(4000));
+    let (mut listed, mut cursor) = (BTreeSet::new(), Some(0));
+    while let Some(from) = cursor {
+        let (next, found): (u64, Vec<String>) =
+            redis::cmd("SCAN").arg(from).query(&mut port).unwrap();
+        listed.extend(found);
+        cursor = Some(next).filter(|next| *next != 0);
+    }
+    assert_eq!(listed, keys);
 }
 
 #[test]

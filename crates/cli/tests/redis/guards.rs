@@ -126,6 +126,16 @@ fn a_line_of_writes_that_returns_more_than_one_list_can_runs_one_by_one() -> Red
 }
 
 #[test]
+fn memory_usage_counts_the_value_also_behind_a_line_of_writes() -> RedisResult<()> {
+    let rig = Rig::new();
+    let (mut client, mut pipeline) = (rig.redis(0), redis::pipe());
+    pipeline.del("a").ignore().set("a", "v".repeat(1000)).ignore();
+    pipeline.cmd("MEMORY").arg(("USAGE", "a"));
+    assert!(pipeline.query::<(usize,)>(&mut client)?.0 > 1000);
+    Ok(())
+}
+
+#[test]
 fn with_the_pool_out_of_reach_requests_end_with_honest_errors() -> RedisResult<()> {
     let rig = Rig::new();
     let mut client = rig.redis(0);

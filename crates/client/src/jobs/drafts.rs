@@ -44,10 +44,10 @@ impl Jobs {
         }
         self.drafts_due = Moment::NEVER;
         for (ticket, batch) in batches {
-            let job = &mut self.running[ticket.0 as usize];
-            let next = now + lead(job.began, job.deadline.at) / DRAFTS;
+            let job = self.running.get_mut(ticket.0).expect("the node has only running jobs");
+            let next = now + lead(job.began, job.deadline) / DRAFTS;
             if now >= job.draft_due && batch.unanswered() < batch.len() {
-                job.mailbox.drafts.add((job.token, batch.clone()));
+                self.callers.mailbox(job.caller).drafts.add((job.token, batch.clone()));
                 job.draft_due = next;
             }
             // One pass serves all that fall due meanwhile.
@@ -66,6 +66,7 @@ mod tests {
     use crate::give_up::GiveUp;
     use crate::jobs::Request;
     use crate::mailbox::Mailbox;
+    use crate::queue::Parcel;
     use crate::requests::unwrap_done;
     use crate::{Error, Pending};
 
@@ -78,14 +79,9 @@ mod tests {
         let (job, began, deadline) =
             (hotshard_node::Job::Lookups(batch.clone()), at(0), at(12).into());
         let give_up = GiveUp::of(&job, began, at(12));
-        assert_eq!(give_up.at, at(13));
-        jobs.arrived.others.push_back(Request {
-            job,
-            began,
-            deadline,
-            token: 0,
-            mailbox: mailbox.clone(),
-        });
+        assert_eq!(give_up.at, at(12) + Duration::from_micros(500));
+        let others = smallvec::smallvec![Request { job, began, deadline, token: 0 }];
+        jobs.arrived.push(Parcel { others, ..Parcel::default() }.sealed(mailbox.clone()));
         let (ticket, ..) = jobs.start_next().unwrap();
 
         for (key, (now, next)) in [(1, 6), (6, 9), (9, 12)].into_iter().enumerate() {

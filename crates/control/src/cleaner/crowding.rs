@@ -11,6 +11,7 @@ use hotshard_map::{LEAST_SPARES, Proposal, Space};
 use super::{Cleaner, DENSE};
 use crate::command::Step;
 use crate::leader::View;
+use crate::pool::Supply;
 use crate::state::survivor;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
@@ -103,6 +104,24 @@ pub(super) fn densest(view: View) -> f64 {
     if limit(view).is_some_and(|limit| live(view) >= limit) { DENSEST } else { DENSE }
 }
 
+/// Under spends, open segments hold little that is live. So one more of them for each steward than the
+/// limit allows for stops puts that much sooner.
+fn is_near_limit(ids_will_go: bool, view: View) -> bool {
+    let open = if ids_will_go { view.state.crew.stewards as f64 } else { 0.0 };
+    limit(view).is_some_and(|limit| live(view) + open >= limit * RELIEF)
+}
+
+/// Whether puts would have room in a crowded pool, if it had no garbage and each steward one open segment.
+/// One that is a whole segment past the rationing of ids has too little garbage to be worth the wait, unless
+/// ids that are about to go have filled it.
+pub(super) fn is_crowded_but_fits(supply: Supply, ids_will_go: bool, view: View) -> bool {
+    let taken = supply.reserve + 1 + view.state.crew.stewards;
+    let is_within = ids_will_go || most(view).is_some_and(|most| live(view) < most + 1.0);
+    is_near_limit(ids_will_go, view)
+        && is_within
+        && live(view) + taken as f64 <= supply.capacity as f64
+}
+
 pub(super) fn live(view: View) -> f64 {
     view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes)
 }
@@ -154,16 +173,19 @@ impl Cleaner {
     }
 
     /// Ids, more nodes or fewer servers can take a crowded pool past its limit. Stewards are then told.
-    pub(super) fn packing(&self, view: View) -> impl Iterator<Item = Step> {
+    /// A pool that has once needed their spares stays packed for as long as it is crowded.
+    pub(super) fn packing(&mut self, view: View) -> impl Iterator<Item = Step> {
+        self.needs_spares = is_near_limit(self.ids_will_go(view), view)
+            && (self.needs_spares || self.doubts_verdict());
         let is_unknown = view.stock.growth.start.is_none() && self.may_be_crowded(view);
-        let turns = |was: bool, share: f64| {
+        let turns = |was: bool, share: f64, must: bool| {
             let left = 1.0 - share + if was { ID_RELIEF } else { 0.0 };
             let is_over = |(limit, most): (f64, f64)| live(view) >= most - left * (most - limit);
             let is_over = limit(view).zip(most(view)).is_some_and(is_over);
-            Some(was && is_unknown || is_over).filter(|is| *is != was)
+            Some(was && is_unknown || is_over || must).filter(|is| *is != was)
         };
-        let pack = turns(view.map.packed.is_some(), PACKED).map(Step::Pack);
-        pack.into_iter().chain(turns(view.map.rationed.is_some(), 1.0).map(Step::Ration))
+        let pack = turns(view.map.packed.is_some(), PACKED, self.needs_spares).map(Step::Pack);
+        pack.into_iter().chain(turns(view.map.rationed.is_some(), 1.0, false).map(Step::Ration))
     }
 
     /// Whether it would be crowded, if all that was written since the last survey were live.

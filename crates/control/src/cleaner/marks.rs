@@ -64,8 +64,8 @@ pub(super) struct Marks {
     pub floor: f64,
     /// Below this, cleaning starts.
     pub low: f64,
-    /// How many segments a round frees. One that begins at the low mark may use somewhat more, so
-    /// under load the free space stays below that mark, and rounds follow each other with no rest.
+    /// How many segments a round frees. One that begins at the low mark uses about as many, so
+    /// under load rounds follow each other with next to no rest.
     pub batch: f64,
     /// The most live data that a round may have to move, and the most that repair may bring it to.
     pub budget: f64,

@@ -2,6 +2,7 @@
 
 mod balance;
 mod crowding;
+mod early_end;
 mod forfeit;
 mod loss;
 mod marks;
@@ -13,14 +14,15 @@ mod supervision;
 mod survey;
 mod victims;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Counters, Mark, Proposal, Server, Space};
+use hotshard_map::{Counters, LEAST_SPARES, Mark, Proposal, Server, Space};
 use tracing::warn;
 
+use crate::ages::Aged;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::{ServerWatch, View};
@@ -50,6 +52,8 @@ const IDLE_PAUSE: Duration = Duration::from_secs(2);
 /// been written, or after this long if there were any writes. Deletes take next to no room.
 const RESURVEY_SHARE: u64 = 32;
 const RESURVEY_AFTER: Duration = Duration::from_secs(30);
+/// Once writes have rested for this long, a later survey would find nothing more.
+const AT_REST: Duration = Duration::from_secs(3);
 /// Segments with more than this share live are not worth cleaning for space.
 const DENSE: f64 = 0.9;
 
@@ -90,10 +94,18 @@ pub(crate) struct Cleaner {
     running: Option<Running>,
     /// The last round that was abandoned, until the segments that it emptied are known.
     stuck: Option<MapVersion>,
+    /// The few stewards that the last round did not wait for.
+    slow: BTreeSet<Incarnation>,
     shortage: Option<Shortage>,
+    /// The stewards' open segments have made the pool look full since it became crowded.
+    needs_spares: bool,
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
+    /// The count of writes and expirations.
+    changes: Aged<u64>,
+    /// How many segments of ids have been taken.
+    ids: Aged<u64>,
     /// The births of segments that a round could not empty because of damage, each with when that was.
     damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
     /// The conversions that were let through and that the map may not show yet, with when, and the size of each.
@@ -110,9 +122,13 @@ impl Cleaner {
             surveyed: None,
             running: None,
             stuck: view.stock.abandoned.map(|(round, _)| round),
+            slow: BTreeSet::new(),
             shortage: None,
+            needs_spares: false,
             wants_survey: false,
             planned: Plan::default(),
+            changes: Aged { value: 0, since: view.awake },
+            ids: Aged { value: 0, since: view.awake },
             damaged: BTreeMap::new(),
             afforded: BTreeMap::new(),
         }
@@ -159,6 +175,8 @@ impl Cleaner {
         steps: &mut Vec<Step>,
     ) {
         self.demand.sample(view, totals);
+        self.changes.follow(totals.writes + totals.expirations, view.awake);
+        self.follow_ids(totals, view);
         self.damaged.retain(|&id, &mut (born, since)| {
             view.map.segment(id).filter(|row| row.born == born).is_some_and(|row| {
                 row.replicas.is_empty()
@@ -175,6 +193,10 @@ impl Cleaner {
         steps.extend(self.clearer.decide(view, supply, (spare, self.owed(view)), &self.damaged));
         if let Some((round, name)) = view.state.round.as_ref().zip(view.map.globals.round) {
             steps.extend(self.supervise(round, name, supply, view, totals));
+            // The verdict on a pool that is about full needs rounds that did all that they promised.
+            if spare > 0 {
+                steps.extend(self.end_early(round, view).into_iter().flatten());
+            }
         } else {
             self.take_stock(supply, view, totals, servers);
             steps.extend(self.begin(supply, view, totals, servers));
@@ -204,11 +226,26 @@ impl Cleaner {
         }
         let findings = view.stock.found();
         let round = findings.map(|found| found.round);
-        self.wants_survey &= std::mem::replace(&mut self.surveyed, round) >= round;
+        let are_new = std::mem::replace(&mut self.surveyed, round) < round;
+        self.wants_survey &= !are_new;
+        let ids_will_go = self.ids_will_go(view);
+        // The next round would judge these too, but writes cannot wait for as long as it may be put off.
+        if let Some((shortage, round)) = self.shortage.as_mut().zip(round)
+            && are_new
+            && self.planned.fruitless
+        {
+            let mut all = candidates(&view.state, findings, supply, true);
+            all.retain(|each| !self.damaged.contains_key(&each.id));
+            shortage.judge(&all, round, supply, ids_will_go, view);
+            self.planned.fruitless =
+                shortage.hopeless || !all.iter().any(|each| each.pays(shortage.dense));
+        }
         let are_old = view.stock.findings.as_ref().is_none_or(|(at, found)| {
             let opened = view.state.tally.segments_opened - found.opened;
+            let is_time =
+                view.awake - *at > RESURVEY_AFTER || view.awake - self.changes.since > AT_REST;
             opened > supply.capacity / RESURVEY_SHARE + view.map.members.len() as u64
-                || view.awake - *at > RESURVEY_AFTER && self.planned.wrote(totals)
+                || is_time && self.planned.wrote(totals)
         });
         let calm = servers.is_calm(view);
         self.balance.review(findings, calm, view);
@@ -277,8 +314,9 @@ impl Cleaner {
         let uncopied = repair::left_to_cleaning(view, servers);
         let is_waiting = repair::is_waiting(view, servers);
         let must_empty = self.clearer.waits || self.balance.is_wanted() || !uncopied.is_empty();
+        let left = Supply { soon_free: supply.soon_free.saturating_sub(unopened(view)), ..supply };
         let mut marks =
-            Marks::new(supply, self.spare(supply, view), &self.demand, is_waiting || must_empty);
+            Marks::new(left, self.spare(supply, view), &self.demand, is_waiting || must_empty);
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         let lacks_room = is_waiting && marks.free < marks.low.max(marks.floor + 1.0);
         self.planned.spent &= lacks_room;
@@ -306,9 +344,10 @@ impl Cleaner {
         }
         self.stuck.take_if(|_| is_surveyed);
         let informed = self.recent_findings(view).is_some();
-        let mut selection = Selection::default();
+        let ids_will_go = self.ids_will_go(view);
+        let mut selection = Selection::beside(std::mem::take(&mut self.slow));
         if let Some((shortage, findings)) = self.shortage.as_mut().zip(findings) {
-            shortage.judge(&all, findings.round, supply, view);
+            shortage.judge(&all, findings.round, supply, ids_will_go, view);
         }
         if informed && needed || self.shortage.is_some() {
             let dense = self.shortage.as_ref().map_or(DENSE, |shortage| shortage.dense);
@@ -343,7 +382,7 @@ impl Cleaner {
             Duration::MAX
         } else if *gain >= 1.0 {
             Duration::ZERO
-        } else if !fruitless {
+        } else if !fruitless || self.doubts_verdict() {
             LEAST_PAUSE
         } else if wrote || (repair && view.state.tally.segments_sealed != *sealed) {
             FRUITLESS_PAUSE
@@ -359,6 +398,16 @@ impl Cleaner {
 fn lowest(marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
     let goes_first = spent && view.map.servers.values().all(usable);
     if goes_first { supply.deep as f64 + 2.0 } else { marks.floor }
+}
+
+/// The segments that new stewards are about to open. A round must not count on those.
+fn unopened(view: View) -> u64 {
+    let is_dealing = view.map.recoveries.values().any(|row| !row.done);
+    let new = view.map.members.iter().filter(|(id, row)| {
+        row.allocations == 0
+            && (is_dealing && row.takes_shards() || view.state.holding(**id).shards() > 0)
+    });
+    (new.count() as u64).min(view.state.crew.stewards) * LEAST_SPARES as u64
 }
 
 /// Whether a stale table keeps new segments from being cleaned.

@@ -3,14 +3,22 @@
 //! The findings say what cleaning should gain, but records may pack worse than their sizes suggest.
 //! So a shortage also learns from rounds that gain nothing. Those can have other causes, and what
 //! was learnt is therefore put to the test again and again, and forgotten when the pool changes.
+//!
+//! The findings also take each segment that was open during their round for a full one. In a crowded
+//! pool those can hold all the room that there is, so it is not called full before they are sealed.
+//! Nor is it while the ids that have filled it are about to go.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
+use hotshard_format::seen::Seen;
+use hotshard_format::time::REMEMBER_IDS_FOR;
+use hotshard_map::{Counters, SegmentState};
 
-use super::DENSE;
-use super::crowding::densest;
+use super::crowding::{densest, is_crowded_but_fits};
 use super::victims::Candidate;
+use super::{Cleaner, DENSE};
 use crate::clock::Awake;
 use crate::leader::View;
 use crate::pool::{Supply, usable};
@@ -20,6 +28,18 @@ const STEP: f64 = 0.1;
 const LEAST_DENSE: f64 = DENSE / 2.0;
 /// The first and the longest wait before denser segments are tried again.
 const RETRY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+/// How long stewards get to seal their surplus segments.
+const SEALING: Duration = Duration::from_secs(1);
+/// Ids age by a count that runs slow, so they stay for up to this many times as long as they must.
+const OVERSTAY: f64 = 1.25;
+
+/// The findings show too little room, though the live data should fit.
+#[derive(Clone, Copy, Debug)]
+enum Doubt {
+    SealingUntil(Awake),
+    /// The next round decides.
+    Settling,
+}
 
 /// A spell in which puts are stopped, so that the free space shows what cleaning really gains.
 #[derive(Debug)]
@@ -27,6 +47,7 @@ pub(super) struct Shortage {
     pub since: Awake,
     /// Cleaning cannot end it.
     pub hopeless: bool,
+    doubt: Option<Doubt>,
     /// Segments with more than this share live are left alone for now.
     pub dense: f64,
     /// The lowest that `dense` has been. The pool stays full while denser segments are tried again.
@@ -50,6 +71,7 @@ impl Shortage {
         Self {
             since: view.awake,
             hopeless: false,
+            doubt: None,
             dense: densest(view),
             learnt: densest(view),
             retry: (view.awake, RETRY.0),
@@ -84,14 +106,80 @@ impl Shortage {
     }
 
     /// Judges by the candidates that the findings of this round give.
-    pub fn judge(&mut self, all: &[Candidate], round: MapVersion, supply: Supply, view: View) {
+    pub fn judge(
+        &mut self,
+        all: &[Candidate],
+        round: MapVersion,
+        supply: Supply,
+        ids_will_go: bool,
+        view: View,
+    ) {
         if round > self.began {
             let paying = all.iter().filter(|each| each.pays(self.learnt));
             let gain: f64 = paying.map(Candidate::gain).sum();
-            self.hopeless = supply.soon_free as f64 + gain < supply.reserve as f64 + 1.0;
+            // What is moved first fills the open segments, which are half empty on average. So while
+            // rounds can still free a segment, a near miss is left for them to settle.
+            let is_open = gain >= 1.0 && !self.hopeless;
+            let room = if is_open { view.state.crew.stewards as f64 / 2.0 } else { 0.0 };
+            let falls_short = supply.soon_free as f64 + gain + room < supply.reserve as f64 + 1.0;
+            self.hopeless =
+                falls_short && (self.hopeless || self.confirm(supply, ids_will_go, view));
         }
         if self.dense < densest(view) && view.awake >= self.retry.0 {
             (self.dense, self.retry.1) = (densest(view), (self.retry.1 * 2).min(RETRY.1));
         }
+    }
+
+    /// Takes in findings that show too little room, and says whether to believe them.
+    fn confirm(&mut self, supply: Supply, ids_will_go: bool, view: View) -> bool {
+        self.doubt = match self.doubt {
+            _ if !is_crowded_but_fits(supply, ids_will_go, view) => None,
+            None => Some(Doubt::SealingUntil(view.awake + SEALING)),
+            Some(Doubt::SealingUntil(end)) if view.awake < end || ids_will_go => self.doubt,
+            Some(Doubt::SealingUntil(_)) => {
+                self.began = view.map.version;
+                Some(Doubt::Settling)
+            }
+            Some(Doubt::Settling) => None,
+        };
+        self.doubt.is_none()
+    }
+}
+
+impl Cleaner {
+    pub(super) fn follow_ids(&mut self, totals: &Counters, view: View) {
+        let each = u64::from(view.map.settings.segment_bytes) / size_of::<Seen>() as u64;
+        let memory = (totals.id_seconds / totals.ids_taken.max(1)).min(u32::MAX.into());
+        // Ids that are remembered for longer than usual count as if they came that much later.
+        let longer = Duration::from_secs(memory).saturating_sub(REMEMBER_IDS_FOR);
+        self.ids.follow(totals.ids_taken / each.max(1), view.awake + longer.mul_f64(OVERSTAY));
+    }
+
+    /// Whether ids have lately filled a segment, which comes back when they are forgotten.
+    pub(super) fn ids_will_go(&self, view: View) -> bool {
+        self.ids.value > 0 && view.awake < self.ids.since + REMEMBER_IDS_FOR.mul_f64(OVERSTAY)
+    }
+
+    pub(super) fn doubts_verdict(&self) -> bool {
+        self.shortage.as_ref().is_some_and(|shortage| shortage.doubt.is_some())
+    }
+
+    /// The open segments that stewards should close to settle a doubt: all but the newest of each.
+    pub fn surplus(&self, view: View) -> BTreeMap<Incarnation, Vec<(SegmentId, MapVersion)>> {
+        let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        if !self.doubts_verdict() || view.map.packed.is_none() {
+            return all;
+        }
+        for (id, row) in view.map.all_segments() {
+            if let SegmentState::Open(writer) = row.state {
+                all.entry(writer).or_default().push((id, row.born));
+            }
+        }
+        all.retain(|_, open| {
+            open.sort_by_key(|(_, born)| *born);
+            open.pop();
+            !open.is_empty()
+        });
+        all
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct Stock {
     gathering: Option<Findings>,
     pub(super) findings: Option<(Awake, Findings)>,
     running: Option<Begun>,
+    /// How many parts of long surveys have come. A round that waits for those is not stuck.
+    pub(super) parts: u64,
     /// The last round, if it was abandoned, and how many in a row were.
     pub(super) abandoned: Option<(MapVersion, u32)>,
 }
@@ -75,6 +77,7 @@ impl Stock {
 
     pub fn surveyed(&mut self, from: Incarnation, survey: &Survey) {
         self.growth.add(survey.grown);
+        self.parts += u64::from(survey.shards.is_empty());
         let finished = self.findings.as_mut().map(|(_, findings)| findings);
         let mut both = self.gathering.iter_mut().chain(finished);
         if let Some(findings) = both.find(|findings| findings.round == survey.round) {

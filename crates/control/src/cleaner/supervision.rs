@@ -7,6 +7,7 @@ use hotshard_map::Counters;
 use tracing::warn;
 
 use super::Cleaner;
+use super::early_end::Late;
 use crate::ages::{Aged, taken_over};
 use crate::command::Step;
 use crate::leader::View;
@@ -21,8 +22,9 @@ const STARVED: Duration = Duration::from_secs(1);
 /// The round in progress, as this leader has seen it.
 #[derive(Debug)]
 pub(super) struct Running {
-    round: MapVersion,
-    /// The pending shards and the count of relocations.
+    pub round: MapVersion,
+    pub late: Late,
+    /// The pending shards and the count of relocations and of surveys' parts.
     advanced: Aged<(usize, u64)>,
     /// The count of relocated bytes when it was first seen, and last.
     relocated: (u64, u64),
@@ -54,13 +56,14 @@ impl Cleaner {
         let starved = supply.free <= supply.deep
             || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
         let patience = if starved { STARVED } else { STALL * (1 << view.stock.failures().min(4)) };
-        let value = (round.pending.len(), totals.relocations + totals.forfeits);
+        let value = (round.pending.len(), totals.relocations + totals.forfeits + view.stock.parts);
         let running = match &mut self.running {
             Some(running) if running.round == name => running,
             other => {
                 let since = taken_over(view.ages.round.since, patience, view.awake);
                 other.insert(Running {
                     round: name,
+                    late: Late::default(),
                     advanced: Aged { value, since },
                     relocated: (totals.relocated_bytes, 0),
                 })

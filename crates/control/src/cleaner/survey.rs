@@ -25,8 +25,7 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    /// For the round that has just begun. Only the segments that exist now can be judged by it, and
-    /// the surveys leave out its victims.
+    /// For the round that has just begun. Only the segments that exist now can be judged by it.
     pub fn new(state: &State) -> Self {
         let moved_bytes = state.round.as_ref().map_or(0, |round| round.live_bytes);
         Self {

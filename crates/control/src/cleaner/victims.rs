@@ -1,6 +1,6 @@
 //! The choice of a round's victims.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_map::{Extent, SegmentState};
@@ -126,15 +126,29 @@ pub(super) struct Selection {
     victims: BTreeMap<SegmentId, MapVersion>,
     live: f64,
     pub gain: f64,
+    slow: BTreeSet<Incarnation>,
+    /// What is freed even if the round does not wait for those stewards.
+    surely_freed: f64,
 }
 
 impl Selection {
+    /// These stewards get their turns, but the others get enough to do without them.
+    pub fn beside(slow: BTreeSet<Incarnation>) -> Self {
+        Self { slow, ..Self::default() }
+    }
+
+    fn surely_frees(&self, candidate: &Candidate) -> f64 {
+        let is_slow = candidate.mover.is_some_and(|mover| self.slow.contains(&mover));
+        if is_slow { 0.0 } else { candidate.frees }
+    }
+
     /// Adds a victim, unless that would take the live bytes over `budget`.
     fn offer(&mut self, candidate: &Candidate, budget: f64) {
         let fits = candidate.is_dead() || self.live + candidate.live <= budget;
         if fits && !self.is_full() && self.victims.insert(candidate.id, candidate.born).is_none() {
             self.live += candidate.live;
             self.gain += candidate.gain();
+            self.surely_freed += self.surely_frees(candidate);
         }
     }
 
@@ -149,8 +163,9 @@ impl Selection {
         let wanted = marks.batch + extra - (marks.free - marks.low).max(0.0);
         let mut freed = 0.0;
         let needed = all.iter().take_while(|each| {
-            freed += each.frees;
-            freed - each.frees < wanted
+            let is_needed = freed < wanted;
+            freed += self.surely_frees(each);
+            is_needed
         });
         let worst = needed.last().map_or(0.0, Candidate::cost);
         let dense = dense.min(1.0 - (1.0 - worst) * LESSER_GAIN);
@@ -159,7 +174,7 @@ impl Selection {
             if repair && self.victims.len() >= MAX_VICTIMS / 2 {
                 break;
             }
-            if self.live + self.gain < wanted || each.live <= NEARLY_DEAD {
+            if self.surely_freed < wanted || each.live <= NEARLY_DEAD {
                 self.offer(each, budget);
             }
         }

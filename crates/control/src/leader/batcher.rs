@@ -20,7 +20,9 @@ const IN_FLIGHT: usize = 3;
 const LOST_AFTER: Duration = Duration::from_millis(300);
 /// Routine steps wait until this long after the last entry. An entry costs each coordinator a sync
 /// and several wake-ups, and at the peak rate of writing there would be a thousand a second.
-const ROUTINE_GAP: Duration = Duration::from_millis(5);
+pub(super) const ROUTINE_GAP: Duration = Duration::from_millis(5);
+/// The same for steps that were asked for well ahead of need. Each new map also wakes every node.
+pub(super) const LEISURELY_GAP: Duration = Duration::from_millis(30);
 /// The wait for those answers is this part of a sync, which is all that it can cost.
 const ANSWERS_WITHIN: u32 = 8;
 const LINK_WITHIN: u32 = 2;
@@ -51,6 +53,8 @@ pub(super) struct Batcher {
     pub sync_time: Duration,
     pub link: Link,
     last_applied: Awake,
+    /// When an entry last took all of the queue.
+    emptied: Option<Awake>,
 }
 
 impl Batcher {
@@ -64,12 +68,12 @@ impl Batcher {
             sync_time: Duration::ZERO,
             link: Link::None,
             last_applied: Awake::default(),
+            emptied: None,
         }
     }
 
     pub fn push(&mut self, step: Step) {
-        self.push_routine(step);
-        self.due = Awake::default();
+        self.push_routine(step, Duration::ZERO);
     }
 
     /// For the answer that the next entry was waiting for.
@@ -78,8 +82,9 @@ impl Batcher {
         self.last_applied = Awake::default();
     }
 
-    /// For a step that no request waits for.
-    pub fn push_routine(&mut self, step: Step) {
+    /// For a step that may wait until `gap` after the last entry.
+    pub fn push_routine(&mut self, step: Step, gap: Duration) {
+        self.due = self.due.min(self.emptied.map_or(Awake::default(), |at| at + gap));
         if self.queue.len() < QUEUE {
             self.queue.push_back(step);
         }
@@ -132,7 +137,7 @@ impl Batcher {
             return None;
         }
         if self.queue.is_empty() {
-            self.due = now + ROUTINE_GAP;
+            (self.emptied, self.due) = (Some(now), now + LEISURELY_GAP);
         }
         Some(self.entry(steps, has_decisions, now))
     }
@@ -190,13 +195,15 @@ mod tests {
             batcher.next(Vec::new(), now).inspect(|entry| batcher.applied(entry.tag, now))
         };
         let (mut batcher, start) = (Batcher::new(0), Awake::default());
-        batcher.push_routine(Step::Form);
+        batcher.push_routine(Step::Form, ROUTINE_GAP);
         assert!(next(&mut batcher, start).is_some());
-        batcher.push_routine(Step::Form);
+        batcher.push_routine(Step::Form, ROUTINE_GAP);
         assert!(next(&mut batcher, start).is_none());
         batcher.push(Step::Form);
         assert_eq!(next(&mut batcher, start).unwrap().steps.len(), 2);
-        batcher.push_routine(Step::Form);
+        batcher.push_routine(Step::Form, LEISURELY_GAP);
+        assert_eq!(batcher.held_for(start), Some(LEISURELY_GAP));
+        batcher.push_routine(Step::Form, ROUTINE_GAP);
         assert_eq!(batcher.held_for(start), Some(ROUTINE_GAP));
         assert!(next(&mut batcher, start + ROUTINE_GAP).is_some());
     }

@@ -1,8 +1,9 @@
 //! An operator's acceptance that data is lost. It lasts only as long as the request is repeated.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hotshard_format::ids::ServerId;
+use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::time::LEASE;
 use hotshard_map::ToNode;
 
@@ -22,13 +23,26 @@ pub(super) struct Acceptance {
     next_turn: Awake,
     /// The stewards of lost shards are to be told.
     is_due: bool,
+    saved: BTreeSet<ShardId>,
+}
+
+/// The shards whose former tables may differ on keys whose values the operator has yet to save.
+fn unsaved(view: View, saved: &BTreeSet<ShardId>) -> Vec<ShardId> {
+    let may_differ = |id: &ShardId| {
+        let tables = &view.map.shards[id.index()].tables;
+        tables.is_former() && tables.all_replicas().count() == 2
+    };
+    view.map.shards_with_lost_slots().filter(|id| may_differ(id) && !saved.contains(id)).collect()
 }
 
 impl Acceptance {
     pub fn poll(&mut self, view: View, feed: &Feed, out: &mut Vec<Output>) {
         if std::mem::take(&mut self.is_due) {
-            let lost =
-                Cleaner::lost_shards(view).into_iter().map(|(id, all)| (id, ToNode::Forfeit(all)));
+            let unsaved = unsaved(view, &self.saved);
+            let lost = Cleaner::lost_shards(view).into_iter().map(|(id, mut all)| {
+                all.retain(|(shard, _)| unsaved.binary_search(shard).is_err());
+                (id, ToNode::Forfeit(all))
+            });
             let open = Cleaner::open_and_damaged(view)
                 .into_iter()
                 .map(|(id, all)| (id, ToNode::Close(all)));
@@ -44,9 +58,10 @@ impl Leader {
         &mut self,
         give_up_servers: bool,
         waited: Duration,
+        saved: Vec<ShardId>,
         view: View,
     ) -> Result<Progress, Refusal> {
-        let map = view.map;
+        let (map, saved) = (view.map, BTreeSet::from_iter(saved));
         if !view.state.formed() {
             return Err(Refusal::Unformed);
         }
@@ -87,9 +102,13 @@ impl Leader {
             if is_recovering {
                 return Err(Refusal::Recovering);
             }
+            let unsaved = unsaved(view, &saved);
+            if !unsaved.is_empty() {
+                return Err(Refusal::Disputed(unsaved));
+            }
         }
         if view.awake >= self.acceptance.next_turn {
-            self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
+            self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true, saved };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
             let is_damaged = map.shards_with_lost_slots().next().is_some()
                 || map.shards.iter().any(|row| row.tables.await_acceptance());

@@ -185,12 +185,12 @@ fn members(view: View) -> impl Iterator<Item = Incarnation> {
     view.map.members.keys().copied().filter(move |id| view.state.may_propose(*id))
 }
 
-/// Whether a member outside the group has a duty that only its eviction ends: shards, or a part in
-/// barriers that it cannot play. Its next life has none, so it stays until it fits in again.
+/// Whether a member outside the group has a duty that only its eviction ends: shards that are out of reach,
+/// or a part in barriers that it cannot play. Its next life has none, so it stays until it fits in again.
 fn is_in_the_way(id: Incarnation, view: View) -> bool {
     let is_stuck =
         |reach: &Reach| reach.writing_to.iter().any(|id| reach.silent_servers.contains(id));
-    view.state.holding(id).shards() > 0
+    view.state.holding(id).shards() > 0 && !view.group.steps_aside(id)
         || !view.leases.hears(id, view.awake)
         || view.group.reach(id).is_some_and(is_stuck)
 }

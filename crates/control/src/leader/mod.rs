@@ -30,7 +30,7 @@ use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::repair::Repairer;
 use crate::{Output, Probe, Probed};
-use batcher::Batcher;
+use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
 use group::{LASTING, OUTDONE};
 pub(crate) use last_rack::has_one_domain;
 use loss::Acceptance;
@@ -134,13 +134,13 @@ impl Leader {
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
                     let Some(each) = self.cleaner.affordable(each, view) else { continue };
+                    let Some(each) = self.cleaner.unless_early(from, each) else { continue };
                     self.cleaner.proposed(&each, view);
-                    if is_routine(&each, view.map) {
-                        self.batcher.push_routine(Step::Proposal(from, each));
-                    } else if is_awaited(&each, view.map) {
+                    if is_awaited(&each, view.map) {
                         self.batcher.push_awaited(Step::Proposal(from, each));
                     } else {
-                        self.batcher.push(Step::Proposal(from, each));
+                        let gap = patience(&each, view);
+                        self.batcher.push_routine(Step::Proposal(from, each), gap);
                     }
                 }
             }
@@ -174,7 +174,7 @@ impl Leader {
             self.servers.probes.probe(self.muster.called, view, out);
             let advice = self.planner.poll(view, &self.reports).into_iter();
             let advice = advice.map(|(steward, advice)| (steward, ToNode::Advice(advice)));
-            let close = Clearer::in_the_way(view).into_iter();
+            let close = Clearer::in_the_way(view).into_iter().chain(self.cleaner.surplus(view));
             for (steward, message) in advice.chain(close.map(|(id, all)| (id, ToNode::Close(all))))
             {
                 let link = feed.link_of(steward, view.map);
@@ -284,19 +284,29 @@ impl Leader {
     }
 }
 
-/// While there is room, a node asks for segments well ahead of its need, unless it has to get away
-/// from a server.
-fn is_routine(proposal: &Proposal, map: &Map) -> bool {
-    map.globals.space.has_room()
-        && match proposal {
-            Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
-            Proposal::Footed { is_urgent, .. } => !is_urgent,
-            Proposal::Copied { .. } => true,
-            Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {
-                !segments.is_empty()
+/// For how long after the last entry a proposal may wait. While there is room, a node asks for segments
+/// before it runs out, unless it has to get away from a server.
+fn patience(proposal: &Proposal, view: View) -> Duration {
+    match proposal {
+        _ if !view.map.globals.space.has_room() => Duration::ZERO,
+        Proposal::AllocateAhead { .. } => LEISURELY_GAP,
+        Proposal::Allocate { avoid, .. } if avoid.iter().all(Option::is_none) => ROUTINE_GAP,
+        Proposal::Footed { is_urgent: false, segments } if segments.len() == 1 => LEISURELY_GAP,
+        Proposal::Footed { is_urgent: false, .. } | Proposal::Copied { .. } => ROUTINE_GAP,
+        Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {
+            match segments.len() {
+                0 => Duration::ZERO,
+                1 => LEISURELY_GAP,
+                _ => ROUTINE_GAP,
             }
-            _ => false,
         }
+        // Only the last steward's report ends a round.
+        Proposal::Cleaned { shards, .. } => match &view.state.round {
+            Some(round) if round.pending.len() > shards.len() => ROUTINE_GAP,
+            _ => Duration::ZERO,
+        },
+        _ => Duration::ZERO,
+    }
 }
 
 /// Whether it is the next step of the only recovery under way.

@@ -92,7 +92,7 @@ impl Leader {
             Kind::Draft => false,
         };
         let mut up = map.servers.iter().filter(|(_, row)| row.up);
-        let is_doubt = |mark: &Mark| !matches!(mark, Mark::Unwritten(_));
+        let is_doubt = |mark: &Mark| !matches!(mark, Mark::Unwritten(_) | Mark::Uncleaned);
         if view.is_forked {
             Some("the coordinators have yet to check their map against the pool".to_owned())
         } else if !state.server_with(incarnation).is_some_and(|id| map.servers[&id].up) {

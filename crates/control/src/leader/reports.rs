@@ -21,7 +21,7 @@ pub(crate) struct Heard {
 #[derive(Debug, Default)]
 pub(crate) struct Reports {
     heard: BTreeMap<Incarnation, Heard>,
-    /// What all members have counted since this coordinator came to lead.
+    /// What all members have counted since this coordinator came to lead, and the earlier ids that may still be young.
     pub totals: Counters,
 }
 
@@ -30,6 +30,10 @@ impl Reports {
         if let Some(last) = self.heard.get(&from) {
             let new = report.counters.zip(&last.report.counters, u64::saturating_sub);
             self.totals = self.totals.zip(&new, u64::wrapping_add);
+        } else if report.has_young_ids {
+            let Counters { ids_taken, id_seconds, .. } = report.counters;
+            let earlier = Counters { ids_taken, id_seconds, ..Counters::default() };
+            self.totals = self.totals.zip(&earlier, u64::wrapping_add);
         }
         self.heard.insert(from, Heard { report, at: now });
     }

@@ -20,8 +20,8 @@ impl Leader {
             Request::RemoveServer { address, lose_data } => {
                 self.remove_server(address, lose_data, view)
             }
-            Request::AcceptLoss { give_up_servers, waited } => {
-                self.accept_loss(give_up_servers, waited, view)
+            Request::AcceptLoss { give_up_servers, waited, saved } => {
+                self.accept_loss(give_up_servers, waited, saved, view)
             }
             Request::ConfirmServers { waited } => {
                 self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
@@ -31,7 +31,11 @@ impl Leader {
                 self.batcher.push(Step::Restored(keys, began));
                 Ok(Progress::Pending(0))
             }
-            Request::Restored(..) => Ok(Progress::Done),
+            Request::ForgoRestore if !view.map.feed.unrestored.is_empty() => {
+                self.batcher.push(Step::ForgoRestore);
+                Ok(Progress::Pending(1))
+            }
+            Request::Restored(..) | Request::ForgoRestore => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

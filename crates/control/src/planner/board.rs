@@ -25,8 +25,8 @@ const INTAKE: u64 = 32 << 20;
 pub(super) struct Node {
     pub id: Incarnation,
     pub draining: bool,
-    /// It gives up its shards, since its round trips are far longer than the others'.
-    pub is_late: bool,
+    /// It gives up its shards, since its round trips are far longer than the others', or some must reach it by relay.
+    pub is_relieved: bool,
     /// It takes shards and reports, even if it is too swamped to hear its peers.
     pub serving: bool,
     /// It is also well, so it may be given shards.
@@ -97,8 +97,9 @@ pub(super) struct Piece {
     pub bytes: u64,
     pub table_bytes: u64,
     pub rates: Rates,
-    /// Requests a second, over a longer time than `rates`.
+    /// Requests a second, over a longer time than `rates`, and the variance of a second's count.
     pub heat: f32,
+    pub noise: f32,
 }
 
 impl Piece {
@@ -129,7 +130,7 @@ impl<'a> Board<'a> {
             .map(|(&id, member)| Node {
                 id,
                 draining: member.state == MemberState::Draining,
-                is_late: view.group.relieves(id),
+                is_relieved: view.group.relieves(id) || view.group.steps_aside(id),
                 serving: member.takes_shards() && reports.is_fresh(id, view.awake),
                 open: member.takes_shards()
                     && view.group.has(id)
@@ -148,7 +149,8 @@ impl<'a> Board<'a> {
             // A table that is being rebuilt will soon need its new size.
             let tables = row.draft.as_ref().unwrap_or(&row.tables);
             let (bytes, table_bytes) = (tables.index_bytes(), tables.bytes());
-            let piece = Piece { id, owned, bytes, table_bytes, rates: heat.quick, heat: heat.calm };
+            let (rates, noise) = (heat.quick, heat.noise);
+            let piece = Piece { id, owned, bytes, table_bytes, rates, heat: heat.calm, noise };
             node.holding.add(owned, bytes);
             node.load += piece.load();
             node.newest_load += f64::from(heat.newest.load(owned));

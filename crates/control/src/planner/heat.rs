@@ -52,8 +52,11 @@ pub(super) struct ShardHeat {
     pub quick: Rates,
     /// The newest rate of lookups in its tables, which cost the steward nothing.
     pub direct: f32,
-    /// Lookups and writes together.
+    /// The variance that chance gives a second's count of those. A sample's is above its mean.
+    direct_noise: f32,
+    /// Lookups and writes together, and the same variance for them.
     pub calm: f32,
+    pub noise: f32,
 }
 
 #[derive(Debug, Default)]
@@ -65,13 +68,17 @@ impl Heat {
     /// Reports do not arrive in step with the planner, so each member's newest is taken as a rate.
     pub(super) fn update(&mut self, view: View, reports: &Reports) {
         self.shards.resize(view.map.shards.len(), ShardHeat::default());
-        self.shards.iter_mut().for_each(|shard| (shard.newest, shard.direct) = Default::default());
+        for shard in &mut self.shards {
+            (shard.newest, shard.direct, shard.direct_noise) = Default::default();
+        }
         let is_arriving = |id| view.moves.within(id, ARRIVING, view.now);
         for (from, heard) in reports.fresh(view.awake) {
             let per_second = 1e6 / heard.report.micros.max(10_000) as f32;
+            let stride = heard.report.stride() as f32;
             for (shard, lookups) in &heard.report.direct {
                 if let Some(shard) = self.shards.get_mut(shard.index()) {
                     shard.direct += *lookups as f32 * per_second;
+                    shard.direct_noise += *lookups as f32 * per_second * stride;
                 }
             }
             for load in &heard.report.shards {
@@ -103,8 +110,9 @@ impl Heat {
             let weight = if jumps(heat.quick, heat.newest) { 1.0 } else { QUICK };
             heat.quick.lookups = blend(heat.quick.lookups, heat.newest.lookups, weight);
             heat.quick.writes = blend(heat.quick.writes, heat.newest.writes, weight);
-            heat.calm =
-                blend(heat.calm, heat.direct + heat.newest.lookups + heat.newest.writes, CALM);
+            let counted = heat.newest.lookups + heat.newest.writes;
+            heat.calm = blend(heat.calm, counted + heat.direct, CALM);
+            heat.noise = blend(heat.noise, counted + heat.direct_noise, CALM);
         }
     }
 

@@ -12,8 +12,9 @@ use super::ration::Ration;
 const ADVANTAGE: f32 = 2.0;
 /// About the time over which heat is measured.
 const WINDOW: Duration = Duration::from_millis(700);
-/// How many standard deviations of chance the difference must clear.
-const DEVIATIONS: f32 = 4.0;
+/// How many standard deviations of chance the difference must clear. Of a hundred equal shards, the two
+/// that seem furthest apart now and then differ by four.
+const DEVIATIONS: f32 = 4.5;
 /// For how many turns that must hold. Every node reports on a pooled shard but only one on an owned
 /// shard, so when load rises, or a new leader starts to listen, pooled shards seem hotter at first.
 pub(super) const BEATEN_TURNS: u32 = 3;
@@ -116,11 +117,12 @@ fn promote(board: &mut Board, at: usize, pooled: &[Piece], mut owned: Vec<Piece>
 
 /// How many of the coldest `owned` shards make `bytes` of room, if `hot` clearly beats them.
 pub(super) fn displaced(hot: &Piece, owned: &[Piece], bytes: u64) -> Option<usize> {
-    let (mut freed, mut heat) = (0, 0.0);
+    let (mut freed, mut heat, mut noise) = (0, 0.0, hot.noise);
     for (count, cold) in (1..).zip(owned.iter().rev()) {
-        (freed, heat) = (freed + cold.bytes, heat + cold.heat);
-        let chance = DEVIATIONS * ((hot.heat + heat) / WINDOW.as_secs_f32()).sqrt();
-        if hot.heat < ADVANTAGE * heat + chance || density(hot) <= ADVANTAGE * density(cold) {
+        (freed, heat, noise) = (freed + cold.bytes, heat + cold.heat, noise + cold.noise);
+        let chance = DEVIATIONS * (noise / WINDOW.as_secs_f32()).sqrt();
+        let needed = (ADVANTAGE * heat).max(heat + chance);
+        if hot.heat < needed || density(hot) <= ADVANTAGE * density(cold) {
             return None;
         }
         if freed >= bytes {

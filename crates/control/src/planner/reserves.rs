@@ -13,6 +13,7 @@ use hotshard_map::INDEX_BYTES_PER_BUCKET;
 use super::board::Board;
 use super::pressure::{Gauge, busy_share, mean};
 use crate::Config;
+use crate::ages::Aged;
 use crate::clock::Streak;
 use crate::leader::{Reports, View};
 
@@ -23,12 +24,15 @@ const THIRDS: u128 = 4;
 /// half of that. The wait outlasts the filling of those that were called before.
 const TOO_BUSY: f64 = 0.7;
 const FOR: Duration = Duration::from_secs(3);
+/// A reserve's own lookups can take most of its time. So once writes are refused, this share is enough.
+const WHEN_REFUSING: f64 = 0.85;
 
 #[derive(Debug, Default)]
 pub(super) struct Reserves {
     /// How many stewards the load has been found to need.
     needed: usize,
     too_busy: Streak,
+    refusals: Aged<u64>,
     /// Members that had to be rescued with no hot set to blame. They count as no steward.
     pub slow: BTreeSet<Incarnation>,
 }
@@ -65,7 +69,8 @@ impl Reserves {
     /// that are called for it: they will be dealt its shards, and need no others.
     pub fn withhold(&self, board: &mut Board) {
         let view = board.view;
-        let is_whole = view.state.holdings().all(|(id, _)| view.group.has(id));
+        let stays = |id| view.group.has(id) || view.group.steps_aside(id);
+        let is_whole = view.state.holdings().all(|(id, _)| stays(id));
         let reserves = self.list(view);
         for node in board.nodes.iter_mut().filter(|node| node.holding.shards() == 0) {
             if reserves.contains(&node.id) || !is_whole && !node.draining {
@@ -80,7 +85,10 @@ impl Reserves {
         self.slow.retain(|id| view.map.members.contains_key(id));
         let reserves = self.list(view);
         let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
-        let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && theirs < gauge.busy / 2.0;
+        self.refusals.follow(reports.totals.writes_refused, view.awake);
+        let is_refusing = gauge.is_live && view.awake - self.refusals.since < FOR / 3;
+        let most = gauge.busy * if is_refusing { WHEN_REFUSING } else { 0.5 };
+        let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && theirs < most;
         if self.too_busy.lasted(
             too_busy && (gauge.is_live || gauge.has_been_steady()),
             FOR,

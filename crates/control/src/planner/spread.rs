@@ -12,10 +12,10 @@ const FILL_TURNS: u32 = 16;
 /// the balancer may leave it somewhat under the mean.
 const SLACK: f64 = 0.75;
 
-/// Gives away the shards of nodes that are draining or late, whatever their dwell time.
+/// Gives away the shards of nodes that are draining or relieved, whatever their dwell time.
 pub(super) fn drain(board: &mut Board, offload: bool) {
     for from in 0..board.nodes.len() {
-        if !board.nodes[from].draining && !board.nodes[from].is_late {
+        if !board.nodes[from].draining && !board.nodes[from].is_relieved {
             continue;
         }
         let mut pieces = std::mem::take(&mut board.nodes[from].shards);

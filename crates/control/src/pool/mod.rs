@@ -15,6 +15,7 @@ use hotshard_map::{Extent, Map, Server};
 use serde::{Deserialize, Serialize};
 
 use holes::Holes;
+pub(crate) use pairs::Haunts;
 pub(crate) use sides::sides_are_even;
 use site::Site;
 pub(crate) use supply::{Crew, REPAIR_SHARE, Supply};

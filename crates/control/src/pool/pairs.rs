@@ -1,9 +1,10 @@
 //! The choice of two servers for a new segment or table.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::{Extent, Map, Rules};
+use hotshard_map::{Extent, Map, Rules, Tables};
 
 use super::sides::{sides_are_even, sides_matter};
 use super::{Pool, Supply};
@@ -12,9 +13,22 @@ use super::{Pool, Supply};
 const ONE: i64 = 1 << 16;
 /// The most turns by which a server can be ahead of its share, or behind it.
 const MOST_TURNS: i64 = 4;
-/// Where the sides are uneven, a table goes to the other one unless its server there would be ahead of the
+/// A table goes to its steward's haunts, or to the other of two uneven sides, unless its server there is ahead of the
 /// lightest by over one part in this many.
 const TABLE_LEAD: u128 = 8;
+/// In a smaller pool, a steward's segments lead it to nearly every server anyway.
+const SERVERS_FOR_HAUNTS: usize = 6;
+
+/// How many of one steward's tables each server has. Each of its cycles takes a frame to all of those
+/// servers and waits for the slowest, so they should be few.
+#[derive(Default)]
+pub(crate) struct Haunts(BTreeMap<ServerId, u32>);
+
+impl Haunts {
+    pub fn add(&mut self, tables: &Tables) {
+        tables.replicas.iter().for_each(|table| *self.0.entry(table.server).or_default() += 1);
+    }
+}
 
 /// The reasons not to give a server a block, the weightiest first.
 type Drawbacks = [bool; 4];
@@ -192,9 +206,15 @@ impl Pool {
     }
 
     /// Takes the first of those that have room and a partner for it, but sites before any other.
-    pub fn take_tables(&mut self, map: &Map, bytes: u64) -> Option<[Extent; 2]> {
+    pub fn take_tables(&mut self, map: &Map, bytes: u64, haunts: &Haunts) -> Option<[Extent; 2]> {
         self.draws += 1;
         let mut order = self.by_table_share(map);
+        if !map.before(Rules::V0_4) && order.len() >= SERVERS_FOR_HAUNTS {
+            let most = self.most_share(map, order[0], bytes);
+            order.sort_by_key(|id| {
+                Reverse(haunts.0.get(id).filter(|_| self.table_share(map, *id, 0) < most))
+            });
+        }
         order.retain(|id| self.has_room(*id, bytes));
         order.sort_by_key(|id| !self.site_has_room(*id, bytes));
         let first = *order.first()?;
@@ -203,6 +223,16 @@ impl Pool {
         order.retain(|id| self.site_has_room(*id, bytes) == has_site);
         let second = self.partner(map, first, bytes, &order)?;
         Some([first, second].map(|server| self.take_table(server, bytes)))
+    }
+
+    fn table_share(&self, map: &Map, id: ServerId, more: u64) -> u128 {
+        (u128::from(self.arenas[&id].table_bytes + more) << 32)
+            / u128::from(map.servers[&id].region_bytes)
+    }
+
+    fn most_share(&self, map: &Map, lightest: ServerId, bytes: u64) -> u128 {
+        let least = self.table_share(map, lightest, bytes);
+        least + least / TABLE_LEAD
     }
 
     /// The server for a table's other replica, out of some that are in the order of their tables' share.
@@ -214,16 +244,12 @@ impl Pool {
         all: &[ServerId],
     ) -> Option<ServerId> {
         let lightest = *all.first()?;
-        let share = |id: ServerId, more: u64| {
-            (u128::from(self.arenas[&id].table_bytes + more) << 32)
-                / u128::from(map.servers[&id].region_bytes)
-        };
-        let most = share(lightest, bytes) + share(lightest, bytes) / TABLE_LEAD;
+        let most = self.most_share(map, lightest, bytes);
         let across = all.iter().copied().find(|id| map.side_of(*id) != map.side_of(beside));
         let suits = |id: &ServerId| {
             !map.before(Rules::V0_4)
                 && sides_matter(map, all)
-                && (share(*id, 0) < most || sides_are_even(map))
+                && (self.table_share(map, *id, 0) < most || sides_are_even(map))
         };
         Some(across.filter(suits).unwrap_or(lightest))
     }

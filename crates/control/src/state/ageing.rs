@@ -46,12 +46,13 @@ impl State {
     }
 
     /// A loss that an older release saw counts from when the uptime began. With a ledger it counts from
-    /// now, so that no refund makes a lost budget anew before the restore, however long the outage was.
+    /// now, since a restore gives ids back for a whole span, however long the outage was.
     pub(super) fn note_accepted_loss(&mut self) {
         if !self.map.feed.ledgers.is_empty() {
             self.note_loss();
         }
         self.forget_restored();
+        self.await_restore();
         self.edit_ageing(|it| it.accepted_loss = Some(*it.last_loss.get_or_insert_default()));
     }
 

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
-use hotshard_map::{Mark, Placement, Shard};
+use hotshard_map::{Mark, Placement, Shard, Tables};
 
 use super::{State, poolable};
 use crate::Policy;
 use crate::command::Hints;
-use crate::pool::usable;
+use crate::pool::{Haunts, usable};
 
 /// The members that take shards, with what each has been dealt so far.
 struct Dealer {
@@ -83,14 +83,18 @@ impl State {
         }
         let mut formed = self.clone();
         let mut dealer = Dealer::new(self, hints);
+        let (buckets, mut haunts) = (self.map.settings.first_buckets, BTreeMap::<_, Haunts>::new());
+        let mut sample = Tables::new(self.next_version(), buckets, []);
+        sample.generation = self.generation_of(&sample, None);
         for id in (0..self.map.settings.shards).map(ShardId) {
-            let Some(mut tables) = formed.new_tables(self.map.settings.first_buckets) else {
-                return;
-            };
+            let placement = dealer.deal(sample.index_bytes(), 0, true);
+            let haunts = haunts.entry(placement.steward).or_default();
+            let Some(mut tables) = formed.new_tables(buckets, haunts) else { return };
+            haunts.add(&tables);
             tables.generation = self.generation_of(&tables, None);
             let none = MapVersion(0);
             let row = Shard {
-                placement: dealer.deal(tables.index_bytes(), 0, true),
+                placement,
                 epoch: Epoch(1),
                 tables,
                 draft: None,

@@ -140,7 +140,23 @@ impl State {
     pub(super) fn note_restored(&mut self, keys: Selection, era_began: MapVersion) {
         if self.is_newly_restored(&keys, era_began) {
             let all = [&self.map.feed.restored[..], &[keys]].concat();
+            self.edit_unrestored(|left| left.retain(|prefix| !Selection::cover(&all, prefix)));
             self.change(Change::Feed(FeedChange::Restored(all)));
+        }
+    }
+
+    pub(super) fn await_restore(&mut self) {
+        let followed = Vec::from_iter(self.map.feed.prefixes().cloned());
+        self.edit_unrestored(|all| all.extend(followed));
+    }
+
+    pub(super) fn edit_unrestored(&mut self, edit: impl FnOnce(&mut Vec<Vec<u8>>)) {
+        let mut all = self.map.feed.unrestored.clone();
+        edit(&mut all);
+        all.sort();
+        all.dedup();
+        if all != self.map.feed.unrestored {
+            self.change(Change::Feed(FeedChange::Unrestored(all)));
         }
     }
 

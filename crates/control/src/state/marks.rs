@@ -25,6 +25,12 @@ impl State {
         }
     }
 
+    pub(super) fn blame(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, server: ServerId) {
+        if self.stewarded(from, id, epoch).is_some() && self.map.is_marked(Mark::LostSlots(id)) {
+            self.set_mark(Mark::Blamed(id, server), true);
+        }
+    }
+
     pub(super) fn doubtful(&mut self, id: ShardId) {
         if id.index() < self.map.shards.len() {
             self.set_mark(Mark::Doubtful(id), true);
@@ -82,6 +88,10 @@ impl State {
             }
             if is_whole && self.map.is_marked(Mark::LostSlots(id)) {
                 self.set_mark(Mark::LostSlots(id), false);
+                let is_own = |mark: &Mark| matches!(*mark, Mark::Blamed(shard, _) if shard == id);
+                for mark in Vec::from_iter(self.map.marks.iter().copied().filter(is_own)) {
+                    self.set_mark(mark, false);
+                }
                 self.note_accepted_damage();
                 self.note_forfeit();
             }

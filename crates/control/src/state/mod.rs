@@ -156,6 +156,7 @@ impl State {
             self.follow_servers();
         }
         self.finish_round();
+        self.review_uncleaned();
         self.drop_useless_twins();
         self.release_kept();
         self.bound_feed();
@@ -251,6 +252,7 @@ impl State {
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
+            Step::ForgoRestore => self.edit_unrestored(Vec::clear),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
@@ -264,6 +266,7 @@ impl State {
     fn proposal(&mut self, from: Incarnation, proposal: Proposal, hints: &Hints) {
         match proposal {
             Proposal::Allocate { ordinal, avoid } => self.allocate(from, ordinal, &avoid),
+            Proposal::AllocateAhead { ordinal } => self.allocate(from, ordinal, &[None]),
             Proposal::Seal { trim, segments } => self.seal_log(from, trim, &segments, Self::seal),
             Proposal::SealPlain { trim, segments } => {
                 self.seal_log(from, trim, &segments, Self::seal_plain);
@@ -289,6 +292,9 @@ impl State {
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
             Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
             Proposal::Cleaned { round, shards } => self.cleaned(from, round, &shards),
+            Proposal::Emptied { round, shards, victims } => {
+                self.emptied(from, round, &shards, &victims);
+            }
             Proposal::Copied { twins } => self.adopt_twins(&twins),
             Proposal::Flawed { segment, begun } => self.flawed(segment, begun),
             Proposal::Floor(version) => self.raise_floor(version),
@@ -308,6 +314,7 @@ impl State {
             Proposal::Rack(rack) => self.label_member(from, rack),
             Proposal::Depart => self.depart(from),
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
+            Proposal::Blame { shard, epoch, server } => self.blame(from, shard, epoch, server),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
             Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Needed { server, place } => self.needed(server, place),

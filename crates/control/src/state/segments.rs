@@ -222,10 +222,27 @@ impl State {
             return;
         };
         for id in shards {
-            if self.map.shards.get(id.index()).is_some_and(|row| row.placement.steward == from) {
+            if self.map.shards.get(id.index()).is_some_and(|row| self.map.cleaner_of(row) == from) {
                 present.pending.remove(id);
             }
         }
+    }
+
+    /// The victims that leave are not sealed anew, since this round's surveys have what is left in them.
+    pub(super) fn emptied(
+        &mut self,
+        from: Incarnation,
+        round: MapVersion,
+        shards: &[ShardId],
+        emptied: &[SegmentId],
+    ) {
+        let may_end = self.map.globals.round == Some(round) && !self.is_forfeiting();
+        let Some(present) = self.round.as_mut().filter(|_| may_end) else { return };
+        let others = present.victims.extract_if(.., |id| emptied.binary_search(id).is_err());
+        for id in Vec::from_iter(others) {
+            self.set_segment_state(id, SegmentState::Sealed);
+        }
+        self.cleaned(from, round, shards);
     }
 
     pub(super) fn spare(&mut self, round: MapVersion, id: SegmentId) {
@@ -258,7 +275,7 @@ impl State {
         if let Some(round) = self.round.take_if(|_| self.map.globals.round == Some(round)) {
             self.map.globals.round = None;
             self.note_end_of_forfeit(&round);
-            // Sealing them anew voids the round's surveys for them: those do not count victims.
+            // Sealing them anew voids the round's surveys for them: a steward that is stuck may not be in those.
             for id in round.victims {
                 self.seal(id);
             }

@@ -6,7 +6,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Extent, Map, Placement, Rules, Shard, Tables};
 
 use super::{Kind, State};
-use crate::pool::{Content, usable};
+use crate::pool::{Content, Haunts, usable};
 
 /// Whether nodes could read these tables directly.
 pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
@@ -28,7 +28,7 @@ impl State {
         }
         let kept = survivor(&row.tables, &self.map).filter(|_| self.map.settings.pool_format >= 2);
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
-        let both = needs_both.then(|| self.draft_both(buckets, row.tables.buckets)).flatten();
+        let both = needs_both.then(|| self.draft_both(from, buckets, row.tables.buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
             self.put_draft(id, row, draft);
         }
@@ -39,17 +39,22 @@ impl State {
         self.put_shard(id, Shard { draft: Some(draft), ..row });
     }
 
-    fn draft_both(&mut self, buckets: u32, old: u32) -> Option<Tables> {
+    fn draft_both(&mut self, steward: Incarnation, buckets: u32, old: u32) -> Option<Tables> {
+        /// So many of a steward's shards show where its tables are.
+        const SAMPLE: usize = 64;
+        let mut haunts = Haunts::default();
+        let own = self.map.shards.iter().filter(|row| row.placement.steward == steward);
+        own.take(SAMPLE).for_each(|row| haunts.add(row.draft.as_ref().unwrap_or(&row.tables)));
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
         let blocks = bytes / u64::from(self.map.settings.segment_bytes);
         if !self.before_format(3) {
             // Tables that take less than one of the old ones soon give back what they take.
             let least = if buckets <= old / 2 { (supply.deep / 2).max(1) } else { supply.kept };
-            return self.leaving(least, bytes, |state| state.new_tables(buckets));
+            return self.leaving(least, bytes, |state| state.new_tables(buckets, &haunts));
         }
         let room =
             supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
-        room.then(|| self.new_tables(buckets))?
+        room.then(|| self.new_tables(buckets, &haunts))?
     }
 
     /// Takes room for tables, unless that turns out to cost segments which deletes and cleaning need.
@@ -211,8 +216,8 @@ impl State {
         }
     }
 
-    pub(super) fn new_tables(&mut self, buckets: u32) -> Option<Tables> {
-        let pair = self.pool.take_tables(&self.map, u64::from(buckets) * BUCKET_BYTES)?;
+    pub(super) fn new_tables(&mut self, buckets: u32, haunts: &Haunts) -> Option<Tables> {
+        let pair = self.pool.take_tables(&self.map, u64::from(buckets) * BUCKET_BYTES, haunts)?;
         let replicas = self.census.order(pair, &[Kind::Tables, Kind::Draft]);
         Some(Tables::new(self.next_version(), buckets, replicas))
     }

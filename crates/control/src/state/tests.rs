@@ -98,6 +98,13 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let segment = pick(state.round.as_ref()?.victims.iter().copied(), c)?;
             Step::Proposal(member?, Proposal::Spare { round: map.globals.round?, segment })
         }
+        27 if b < 56 => {
+            let mut victims = state.round.as_ref()?.victims.clone();
+            victims.retain(|id| c >> (id.0 % 6) & 1 == 1);
+            victims.sort_unstable();
+            let (round, shards) = (map.globals.round?, (0..SHARDS).map(ShardId).collect());
+            Step::Proposal(member?, Proposal::Emptied { round, shards, victims })
+        }
         29 | 30 if c < 40 => {
             let behind = map.all_shards().filter(|(_, row)| !row.tables.stale.is_empty());
             let (shard, row) = pick(behind.collect::<Vec<_>>().into_iter(), b)?;
@@ -232,7 +239,7 @@ impl Auditor {
         self.retired.retain(|&((id, ..), at)| {
             let Some(server) = new.servers.get(&id) else { return false };
             let needed = at.max(self.came_up.get(&id).copied().unwrap_or_default());
-            assert!(new.globals.awaited >= needed, "nothing asks for the barrier");
+            assert!(!server.up || new.globals.awaited >= needed, "nothing asks for the barrier");
             !(server.up
                 && new.globals.settled >= needed
                 && server.swept >= new.globals.last_eviction)

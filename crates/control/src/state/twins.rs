@@ -8,7 +8,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Change, Extent, Map, Mark, Segment, SegmentState, Twin};
 
 use super::{Homes, Kind, State};
-use crate::pool::usable;
+use crate::pool::{Content, usable};
 
 /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
 /// counts is added to a sealed or kept segment, and a victim is about to be freed.
@@ -52,11 +52,21 @@ impl State {
             };
             let row = self.map.segment(id).expect("a twin of use has a segment").clone();
             let stays = best_replica(&row, &self.map).expect("and that has a replica");
-            row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_block(*it));
+            row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_replaced(*it));
             let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
             self.change(Change::Twin(id, None));
             self.put_segment(id, Some(Segment { replicas, ..row }));
             self.tally.segments_repaired += 1;
+        }
+    }
+
+    /// A barrier hurries every member. A block on a server that is down needs none of its own, since it waits
+    /// for the one that the server's return raises.
+    fn retire_replaced(&mut self, extent: Extent) {
+        if self.map.servers[&extent.server].up {
+            self.retire_block(extent);
+        } else {
+            self.pool.retire(extent, Content::Segment, self.next_version(), &self.map);
         }
     }
 

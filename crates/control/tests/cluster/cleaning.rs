@@ -1,5 +1,7 @@
 //! Cleaning, a full pool, and repair.
 
+use std::time::Duration;
+
 use hotshard_control::{Progress, Request};
 use hotshard_map::Space;
 
@@ -93,6 +95,23 @@ fn a_full_pool_recovers_a_node_and_takes_puts_again_after_deletes() {
     }
 }
 
+/// Until it is, even a repeated spend waits for room.
+#[test]
+fn an_idle_pool_whose_room_goes_to_new_nodes_is_soon_called_full() {
+    let mut cluster = Cluster::formed(&tiny());
+    let records = &mut cluster.world.records;
+    records.size_for(tiny().servers as u64 * tiny().segments_per_server / 2);
+    (records.loading, records.put_rate) = (true, 400.0);
+    cluster.within(ms(60_000), |c| c.map().globals.headroom <= 3);
+    cluster.world.records.put_rate = 0.0;
+    cluster.run(ms(3000));
+    cluster.elect(1);
+    cluster.nodes.extend((3..9).map(|nth| Node::new(nth, tiny().index_budget)));
+    cluster.nodes[0].running = false;
+    cluster.within(ms(60_000), |c| !c.map().globals.space.has_room());
+    cluster.within(ms(1000), |c| c.map().globals.space != Space::Tight);
+}
+
 #[test]
 fn records_that_pack_badly_end_in_a_full_pool_and_not_in_endless_cleaning() {
     let mut cluster = overfilled(&Shape::default(), 16);
@@ -168,6 +187,45 @@ fn the_victims_that_an_abandoned_round_emptied_are_freed_before_more_is_moved() 
         emptied.iter().all(|(id, born)| c.map().segment(*id).is_none_or(|row| row.born != *born))
     });
     cluster.world.records.assert_none_freed(cluster.map());
+}
+
+/// For how long steady overwrites find no room in a pool that is 60% live, if for `span` one steward of ten
+/// needs at least 10 s for its part in any round.
+fn shortage_behind_a_steward(span: Duration) -> Duration {
+    let shape = Shape { nodes: 10, segments_per_server: 400, ..Shape::default() };
+    let mut cluster = filled(&shape, 60);
+    cluster.world.records.put_rate = 40.0;
+    cluster.run(ms(60_000));
+    cluster.within(ms(20_000), |c| c.map().globals.round.is_none());
+    cluster.within(ms(20_000), |c| c.map().all_segments().any(|(_, row)| row.state.is_victim()));
+    assert_eq!(cluster.world.records.held, 0);
+
+    let mut shortage = Duration::ZERO;
+    for (part, span) in [(ms(10_000), span), (Duration::ZERO, ms(12_000))] {
+        cluster.nodes[0].cleans_in(part);
+        for _ in 0..span.div_duration_f64(STEP) as u32 {
+            cluster.step();
+            shortage += STEP * u32::from(!cluster.map().globals.space.has_room());
+        }
+        cluster.world.records.assert_none_freed(cluster.map());
+    }
+    assert_eq!((cluster.map().globals.space, cluster.world.records.refused), (Space::Ample, 0));
+    shortage
+}
+
+#[test]
+fn room_never_runs_out_in_a_round_with_no_slow_steward() {
+    assert_eq!(shortage_behind_a_steward(Duration::ZERO), Duration::ZERO);
+}
+
+#[test]
+fn room_never_runs_out_in_a_round_with_one_slow_steward() {
+    assert_eq!(shortage_behind_a_steward(ms(10_100)), Duration::ZERO);
+}
+
+#[test]
+fn room_never_runs_out_while_one_steward_stays_slow() {
+    assert_eq!(shortage_behind_a_steward(ms(120_000)), Duration::ZERO);
 }
 
 #[test]

@@ -433,3 +433,14 @@ fn a_node_of_another_cluster_gets_no_lease_no_map_and_no_say() {
     };
     assert_eq!(grant.lease_from, None);
 }
+
+#[test]
+fn four_hundred_nodes_form_a_cluster_and_lose_only_a_steward_that_dies() {
+    let shape = Shape { nodes: 400, segments_per_server: 2000, ..Shape::default() };
+    let mut cluster = Cluster::formed(&shape);
+    let steward = Some(cluster.map().shards[0].placement.steward);
+    cluster.nodes.iter_mut().find(|node| node.id == steward).unwrap().running = false;
+    cluster.run(ms(1000));
+    let status = cluster.status();
+    assert_eq!((status.nodes, status.evictions, status.shards_recovering), (399, 1, 0));
+}

@@ -52,6 +52,24 @@ fn a_steward_outlasts_the_redial_of_a_link_that_has_just_healed() {
     }
 }
 
+/// Two nodes that miss the steward regain another peer in turn, so one of them is always redialling.
+#[test]
+fn links_that_flap_elsewhere_put_an_eviction_off_for_one_redial_at_most() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.nodes.extend([10, 11].map(|nth| Node::new(nth, 0)));
+    let ends = [2, 3].map(|nth| cluster.nodes[nth].id.unwrap());
+    for turn in 0..8 {
+        assert_eq!(cluster.status().evictions, 0);
+        cluster.nodes[2].deaf_to = Vec::from_iter((turn >= 6).then(|| "node-3".into()));
+        cluster.nodes[5 - turn % 2].deaf_to = vec!["node-3".into()];
+        cluster.run(ms(150));
+        cluster.nodes[4 + turn % 2].deaf_to = ["node-0", "node-1", "node-3"].map(Into::into).into();
+        cluster.run(ms(550));
+    }
+    let stays = |id| cluster.map().members.get(id).is_some_and(|it| it.takes_shards());
+    assert!(!ends.iter().all(stays));
+}
+
 /// Three stewards are joined by four nodes without shards, which `cut` cuts from something. Returns
 /// the evictions, and the servers that are up.
 fn joined_by_four(is_guest: bool, cut: fn(&mut Node)) -> (u64, u32) {

@@ -1,6 +1,7 @@
 //! The coordinators' logic, driven through its public interface by a model of a cluster.
 
 mod cleaning;
+mod crowding;
 mod elections;
 mod failures;
 mod grants;

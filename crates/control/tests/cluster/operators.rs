@@ -292,7 +292,8 @@ fn a_new_node_is_given_no_shard_whose_index_it_cannot_load() {
 fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progress, Refusal> {
     let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
     cluster.within(ms(5000), |c| {
-        answer = ask(c, Request::AcceptLoss { give_up_servers, waited: c.now.moment - began });
+        let waited = c.now.moment - began;
+        answer = ask(c, Request::AcceptLoss { give_up_servers, waited, saved: vec![] });
         !matches!(answer, Err(Refusal::Unconfirmed(_)))
     });
     answer

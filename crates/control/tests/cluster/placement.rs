@@ -105,6 +105,17 @@ fn reserves_are_called_until_the_stewards_have_time_to_spare() {
     assert_eq!((stewards(&cluster).len(), cluster.status().moves), (count, status.moves));
 }
 
+#[test]
+fn reserves_with_many_lookups_of_their_own_are_called_only_once_writes_are_refused() {
+    for (demand, counts) in [(0.5, 10..=10), (0.7, 13..=22)] {
+        let mut cluster = loaded(&roomy(), 5e6);
+        (cluster.world.traffic.demand, cluster.world.traffic.fixed_share) = (demand, 0.83);
+        cluster.run(ms(15_000));
+        let count = stewards(&cluster).len();
+        assert!(counts.contains(&count), "{count}");
+    }
+}
+
 fn assert_moves_little_in_a_minute(cluster: &mut Cluster) {
     let before = cluster.status().moves;
     cluster.run(ms(60_000));
@@ -426,6 +437,41 @@ fn ownership_follows_the_heat_within_the_budget() {
                 .all(|n| u64::from(n.shards_owned) * TABLE <= index_budget)
         );
         cluster.run(ms(8000));
+    }
+}
+
+#[test]
+fn the_chance_in_a_sample_of_few_lookups_changes_no_ownership() {
+    let mut cluster = loaded(&Shape { index_budget: 1024 / 10 / 2 * TABLE, ..shape() }, 100e3);
+    cluster.world.traffic.direct = 1.0;
+    let before = cluster.map().shards.clone();
+    cluster.run(ms(10_000));
+    assert!(cluster.map().shards == before);
+}
+
+#[test]
+fn the_chance_in_a_denser_sample_changes_under_one_shard_in_a_hundred() {
+    for rate in [3e3, 30e3] {
+        let mut cluster = loaded(&Shape { index_budget: 1024 / 10 / 2 * TABLE, ..shape() }, rate);
+        cluster.world.traffic.direct = 1.0;
+        let before = cluster.map().shards.clone();
+        cluster.run(ms(10_000));
+        let changed = before.iter().zip(&cluster.map().shards).filter(|(a, b)| a != b).count();
+        assert!(changed <= 10, "{changed} at {rate} a second");
+    }
+}
+
+#[test]
+fn ownership_follows_a_shards_share_of_the_lookups_at_low_rates_too() {
+    for rate in [100e3, 10e3, 3e3, 1e3] {
+        let shape = Shape { nodes: 4, shards: 64, index_budget: 6 * TABLE, ..shape() };
+        let mut cluster = loaded(&shape, rate);
+        cluster.world.traffic.direct = 1.0;
+        for nth in 0..5 {
+            cluster.heat_fifth(nth);
+            cluster.run(ms(2000));
+            assert!(cluster.owned_share() >= 0.8, "{} at {rate} a second", cluster.owned_share());
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Placement by rack and by side.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hotshard_control::{Progress, Request};
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Extent, Map, Side, Space};
@@ -211,4 +213,18 @@ fn the_sides_are_whole_again_after_a_server_has_been_away() {
         cluster.run(ms(30_000));
         assert_eq!(cluster.status().rounds, rounds);
     }
+}
+
+#[test]
+fn a_stewards_tables_lie_on_few_servers_and_each_server_has_its_share() {
+    let cluster = filled(&Shape { servers: 12, nodes: 16, shards: 512, ..Shape::default() }, 10);
+    let (mut haunts, mut tables) = (BTreeSet::new(), BTreeMap::<_, u32>::new());
+    for row in &cluster.map().shards {
+        for table in &row.tables.replicas {
+            haunts.insert((row.placement.steward, table.server));
+            *tables.entry(table.server).or_default() += 1;
+        }
+    }
+    assert!(haunts.len() <= 16 * 5, "{} pairs of a steward and a server", haunts.len());
+    assert!(tables.len() == 12 && tables.values().all(|it| (72..=96).contains(it)), "{tables:?}");
 }

@@ -82,3 +82,34 @@ fn in_a_pool_at_its_low_mark_cleaning_makes_room_and_no_put_waits() {
     });
     cluster.world.records.assert_none_freed(cluster.map());
 }
+
+#[test]
+fn twins_take_scarce_room_a_few_at_a_time() {
+    let most_at_once = |mut cluster: Cluster| {
+        let mut most = 0;
+        cluster.world.servers[0].answers = false;
+        cluster.within(ms(15_000), |c| {
+            most = most.max(c.map().twins.len());
+            most > 0 && c.status().under_replicated == 0
+        });
+        most
+    };
+    let mut tight = twelve_servers();
+    tight.world.records.put_rate = 1000.0;
+    tight.within(ms(60_000), |c| c.status().segments_cleaned > 300);
+    tight.world.records.put_rate = 200.0;
+    let (tight, roomy) = (most_at_once(tight), most_at_once(twelve_servers()));
+    assert!(3 * tight <= 2 * roomy, "{tight} and {roomy}");
+}
+
+#[test]
+fn replacing_the_replicas_of_a_server_that_is_down_hurries_nobody() {
+    let mut cluster = twelve_servers();
+    cluster.world.servers[0].answers = false;
+    cluster.within(ms(5000), |c| !c.map().twins.is_empty());
+    let awaited = cluster.map().globals.awaited;
+    cluster.within(ms(5000), |c| c.status().under_replicated == 0);
+    assert_eq!(cluster.map().globals.awaited, awaited);
+    cluster.world.servers[0].answers = true;
+    cluster.within(ms(3000), |c| c.map().globals.settled > awaited);
+}

@@ -3,6 +3,7 @@
 
 mod client;
 mod clock;
+mod pool;
 mod server;
 
 pub use client::{Client, Error};
@@ -10,6 +11,7 @@ pub use clock::WallClock;
 pub use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_map::{Placement, Shard};
+pub use pool::RegionReader;
 use serde::{Deserialize, Serialize};
 pub(crate) use server::serve;
 

@@ -1,5 +1,5 @@
 //! Not a test: this prints the figures for real coordinators with a map of the full size.
-//! It needs about 4 cores and 4 GB.
+//! It needs about 8 cores and 16 GB.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,8 +19,8 @@ const NODES: usize = 40;
 const SERVERS: usize = 12;
 const SHARDS: u32 = 65_536;
 const KEYS: u64 = 4_000_000_000;
-/// 3 TB, both replicas counted. The model's segments are the smallest, which makes the largest map.
-const SEGMENTS: u64 = 3_000_000_000_000 / 2 / SEGMENT;
+/// 6 TB, both replicas counted. The model's segments are the smallest, which makes the largest map.
+const SEGMENTS: u64 = 6_000_000_000_000 / 2 / SEGMENT;
 const LOOKUPS_PER_SECOND: f64 = 25e6;
 /// 3M updates of 400 bytes with their heads, and two relocations for every three of them.
 const SEGMENTS_PER_SECOND: f64 = 5e6 * 400.0 / SEGMENT as f64;
@@ -39,8 +39,8 @@ impl Rig {
         let mut group = Group::new(3);
         let first_buckets = ClusterConfig::buckets_for(KEYS, SHARDS);
         let tables = u64::from(SHARDS * first_buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
-        // The cleaner keeps about a sixteenth free.
-        let segments_per_server = (SEGMENTS + tables) * 2 * 108 / 100 / SERVERS as u64;
+        // The cleaner keeps about a fiftieth free.
+        let segments_per_server = (SEGMENTS + tables) * 2 * 102 / 100 / SERVERS as u64;
         let shape =
             Shape { servers: SERVERS, segments_per_server, shards: SHARDS, ..Shape::default() };
         let mut world = Cluster::new(&shape).world;
@@ -89,9 +89,12 @@ impl Rig {
         world.records.size_for(SEGMENTS * 6 / 10);
         (world.records.loading, world.records.put_rate) = (true, 600.0);
         drop(world);
-        while self.status().segments < SEGMENTS {
+        while let Status { segments, segments_cleaned: 0, .. } = self.status() {
             thread::sleep(SAMPLE);
             let records = &mut self.world.lock().records;
+            // The cleaner keeps a second of writes free, so the rate falls to the peak rate toward the end.
+            let left = (SEGMENTS * 99 / 100).saturating_sub(segments) as f64;
+            records.put_rate = (SEGMENTS_PER_SECOND.max(left / 3.0) / NODES as f64).min(600.0);
             records.loading = records.stored() < records.homes.len();
         }
         self.world.lock().records.put_rate = SEGMENTS_PER_SECOND / NODES as f64;
@@ -226,6 +229,13 @@ fn map() {
         rig.watch("a node and a server die", |rig| rig.lose(Some(nth), false));
         rig.watch("a node, a server and the leader die", |rig| rig.lose(Some(REPEATS + nth), true));
     }
+    rig.watch("as many nodes again join at once", |rig| {
+        let took = timed(|| {
+            (0..NODES).for_each(|_| rig.start_node());
+            rig.until("every node has a lease", |node| node.lease_until().0 > 0);
+        });
+        println!("  all have leases after {took:.0?}");
+    });
     rig.watch("a server restarts empty, and repair begins", |rig| {
         rig.world.lock().servers[SERVERS - 1].incarnation += SERVERS as u64;
         thread::sleep(Duration::from_secs(8));

@@ -132,7 +132,7 @@ impl Node {
         }
         let message = postcard::from_bytes(&self.leader.frame()?).unwrap();
         match &message {
-            ToNode::Map(map) => self.map = Map::clone(map),
+            ToNode::Map(map) => self.map = map.unpack().unwrap(),
             ToNode::Deltas(deltas) => {
                 for delta in deltas.clone() {
                     if delta.version == self.map.version.next() {

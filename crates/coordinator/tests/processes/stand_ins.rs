@@ -1,17 +1,20 @@
 //! The model's nodes and memory servers on real sockets and in real time. They store no data.
 
+use std::io::Write;
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::ops::Range;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
-use hotshard_format::ids::SegmentId;
+use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_link::clock;
-use hotshard_map::{HotKey, Proposal, Report, ToCoordinator, ToNode};
+use hotshard_map::{HotKey, Proposal, Report, Survey, ToCoordinator, ToNode};
+use hotshard_memory_server::Region;
 use hotshard_wire::handshake::Side;
-use hotshard_wire::verb::DONE;
+use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::{Identity, Role};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -22,20 +25,31 @@ use crate::node::Link;
 
 const HOT_KEYS: usize = 32;
 
-/// Answers probes as the world's `nth` server, for as long as this process lives.
+/// Answers coordinators as the world's `nth` server, for as long as this process lives. It has only the start of a region.
 pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
     let listener = TcpListener::bind(&world.lock().servers[nth].address).unwrap();
-    let answer = move |stream: TcpStream| {
-        let model::Server { incarnation, region_bytes, answers, .. } = world.lock().servers[nth];
-        if !answers {
-            return Ok(());
-        }
+    let region = Mutex::new(Region::new(2 * FIRST_EXTENT).unwrap());
+    let answer = move |stream: TcpStream| -> io::Result<()> {
+        let life = || {
+            Some(&world.lock().servers[nth])
+                .filter(|it| it.answers)
+                .map(|it| (it.incarnation, it.region_bytes))
+        };
+        let Some((incarnation, region_bytes)) = life() else { return Ok(()) };
         let local = Identity { role: Role::MemoryServer, cluster: 0, incarnation, region_bytes };
         let mut link = Link::open(stream, Side::Acceptor, local)?;
-        link.frame()?;
-        link.send_frame(&[&[DONE][..], &0u64.to_le_bytes()].concat())
+        while life() == Some((incarnation, region_bytes)) {
+            let (request, mut reply) = (link.frame()?, Vec::new());
+            region.lock().execute(&request, &mut reply).unwrap();
+            link.0.write_all(&reply)?;
+        }
+        Ok(())
     };
-    thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(&answer)));
+    thread::spawn(move || {
+        thread::scope(|scope| {
+            listener.incoming().for_each(|stream| _ = scope.spawn(|| stream.and_then(&answer)))
+        })
+    });
 }
 
 /// A node on a thread of its own. Dropping it ends the thread and closes its links.
@@ -49,6 +63,8 @@ pub struct Life {
     traffic: Traffic,
     random: Xoshiro256PlusPlus,
     links: Vec<Option<Link>>,
+    /// The round of its last survey, and the segments that it has yet to name.
+    unsurveyed: (MapVersion, Range<u32>),
 }
 
 impl StandIn {
@@ -63,6 +79,7 @@ impl StandIn {
             least_lease: Duration::MAX,
             traffic: traffic.clone(),
             random: rand::make_rng(),
+            unsurveyed: Default::default(),
             links: coordinators.iter().map(|_| None).collect(),
         }));
         let (sender, inbox) = mpsc::channel();
@@ -112,12 +129,23 @@ impl Life {
             self.least_lease = self.least_lease.min(left);
         }
         let messages = self.node.step(now, &mut world.lock());
+        self.go_on_with_survey();
         for (id, mut message) in messages {
             if self.links[id].is_some() {
                 self.enlarge(&mut message);
                 self.links[id].take_if(|link| link.send(&message).is_err());
             }
         }
+    }
+
+    fn go_on_with_survey(&mut self) {
+        let (round, left) = &mut self.unsurveyed;
+        let count = Survey::RATE as f64 * STEP.as_secs_f64() / self.node.map.members.len() as f64;
+        let live = Vec::from_iter(left.take(count as usize).map(|id| (SegmentId(id), 0)));
+        let Some(me) = self.node.id.filter(|_| !live.is_empty()) else { return };
+        let part =
+            ToCoordinator::Survey(me, Survey { round: *round, shards: Vec::new(), live, grown: 0 });
+        self.links.iter_mut().for_each(|link| _ = link.take_if(|link| link.send(&part).is_err()));
     }
 
     /// Makes a message cost what a real node's does. A report names every shard of this node, and a
@@ -133,7 +161,7 @@ impl Life {
                 report.hot_keys = vec![hot; HOT_KEYS];
             }
             ToCoordinator::Survey(_, survey) => {
-                survey.live.extend((0..map.segments.len() as u32).map(|id| (SegmentId(id), 0)));
+                self.unsurveyed = (survey.round, 0..map.segments.len() as u32);
             }
             // A real node seals a segment some time after it has asked for the next.
             ToCoordinator::Propose(_, proposals) => {

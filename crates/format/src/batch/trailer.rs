@@ -34,6 +34,21 @@ fn flag(bit: u8, is_set: bool) -> u8 {
     bit * u8::from(is_set)
 }
 
+/// As postcard writes it, which would make a call to copy its few bytes.
+#[inline]
+fn put(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+fn put_signed(number: i64, out: &mut Vec<u8>) {
+    put((number << 1 ^ number >> 63).cast_unsigned(), out);
+}
+
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;
@@ -52,7 +67,7 @@ pub struct Packer {
 
 impl Packer {
     /// `record` is the batch's last: its slot with no version, and its length with padding.
-    #[inline]
+    #[inline(always)]
     pub fn pack(&mut self, entry: &Entry<'_>, record: Option<(Slot, u32)>, out: &mut Vec<u8>) {
         match *entry {
             Entry::Update(Update { shard, epoch, position, slot })
@@ -64,9 +79,11 @@ impl Packer {
                 let kind = flag(EXPIRING, slot.is_expiring()) | flag(HIDDEN, slot.is_hidden());
                 out.push(UPDATE | flag(NEW_VERSION, is_new) | kind);
                 out.extend_from_slice(&slot.tag().to_le_bytes());
-                append(&(shard, epoch, position, length / 8), out);
+                for number in [shard.0.into(), epoch.0, position.into(), (length / 8).into()] {
+                    put(number, out);
+                }
                 if is_new {
-                    append(&self.version, out);
+                    put(self.version, out);
                 }
                 self.passed += length;
             }
@@ -79,12 +96,12 @@ impl Packer {
                     | flag(HASH, kind == Kind::Hash)
                     | flag(NUMBER, number != 0);
                 out.push(REPLY | flag(NEW_ORIGIN, is_new) | outcome);
-                append(&(request.0.wrapping_sub(self.request.0) as i64), out);
+                put_signed(request.0.wrapping_sub(self.request.0) as i64, out);
                 if is_new {
-                    append(&origin, out);
+                    put(origin.0, out);
                 }
                 if number != 0 {
-                    append(&number, out);
+                    put_signed(number, out);
                 }
                 (self.origin, self.request) = (origin, request);
             }

@@ -15,7 +15,7 @@ use super::session::{CONFIRM, Session};
 /// The time between pings on an idle link, for each member.
 const IDLE_GAP: Duration = Duration::from_millis(5);
 /// A link that is not idle, and works, is heard more often than this.
-const MISSED: Duration = Duration::from_millis(160);
+pub const MISSED: Duration = Duration::from_millis(160);
 
 const _: () = {
     assert!(ASK_EVERY.as_millis() + 2 * CONFIRM.as_millis() < MISSED.as_millis());
@@ -28,6 +28,8 @@ const _: () = {
 #[derive(Debug, Default)]
 pub struct Heartbeat {
     pinged: Moment,
+    /// When the link itself was last heard, and not a relay.
+    pub heard: Moment,
     /// Silence counts only from here, since the link was idle.
     excused_until: Moment,
 }
@@ -42,11 +44,16 @@ pub struct Watch {
 
 impl Session {
     pub(super) fn is_missed(&self, now: Moment) -> bool {
-        now - self.last_heard.max(self.heartbeat.excused_until) >= MISSED
+        now - self.heartbeat.heard.max(self.heartbeat.excused_until) >= MISSED
     }
 
     pub(super) fn is_suspect(&self, now: Moment) -> bool {
-        now - self.last_heard.max(self.heartbeat.excused_until) >= SUSPECT
+        now - self.heartbeat.heard.max(self.heartbeat.excused_until) >= SUSPECT
+    }
+
+    /// Confirmations that come by a relay say nothing of the link.
+    pub(super) fn silence_of_link(&self, now: Moment) -> Duration {
+        self.detour.via.map_or(self.silence(now), |_| now - self.heartbeat.heard)
     }
 
     /// Pings if it is time to, and says whether it was.

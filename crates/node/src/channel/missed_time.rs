@@ -1,8 +1,8 @@
 //! Finds out how much time this node's boot clock has missed, as it does while a virtual machine is frozen.
 //!
-//! The memory servers and the coordinators show their own boot clocks with every [proof](crate::proof), and a
+//! The memory servers and the coordinators show their own boot clocks with every [proof](crate::context::proof), and a
 //! server does with every direct read. When one of those has run further than ours, the difference is added to
-//! the clock that peers are shown, which stamps, the [cutoff](crate::cutoff) and read leases are on. That clock
+//! the clock that peers are shown, which stamps, the [cutoff](crate::clocks::cutoff) and read leases are on. That clock
 //! thus keeps up with the fastest witness, and is within the same bounds of drift.
 //!
 //! A witness shows only the freezes after its first reading. So it counts once an older one has been
@@ -22,8 +22,8 @@ use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use crate::channel::pool::Pool;
+use crate::context::purpose::Purpose;
 use crate::pace::Every;
-use crate::purpose::Purpose;
 
 /// Less than this is left to add up. Readings that are on their way during a step are of little use.
 const LEAST_STEP: Duration = Duration::from_millis(5);

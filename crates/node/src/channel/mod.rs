@@ -23,7 +23,9 @@
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
 mod agenda;
+pub mod coordinators;
 mod datagram_path;
+mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;

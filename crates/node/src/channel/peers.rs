@@ -1,12 +1,14 @@
 //! The sessions with all members. A node has one with itself too, which needs no socket.
 
+mod relay;
+
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
-use hotshard_format::time::{ASK_EVERY, Moment};
+use hotshard_format::time::{ASK_EVERY, LEASE, Moment};
 use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
@@ -20,6 +22,8 @@ use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.
 const SILENT: Duration = Duration::from_millis(200);
+/// A steward that is silent for this long is likely to be evicted.
+pub const FOREBODING: Duration = Duration::from_millis(150);
 /// A link that is silent for this long is dialled again.
 const BROKEN: Duration = Duration::from_millis(1000);
 /// All sessions are looked at this often. Nothing else takes time for each member.
@@ -97,7 +101,7 @@ impl Peers {
     pub fn responsive(&mut self, incarnation: Incarnation, now: Moment) -> Option<&mut Session> {
         let own = incarnation == self.me.incarnation;
         let session = self.session(self.named(incarnation)?)?;
-        (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
+        (own || session.has_way() && session.silence(now) < SILENT).then_some(session)
     }
 
     #[inline]
@@ -124,6 +128,12 @@ impl Peers {
         Some(CONFIRM + 2 * within).filter(|&span| span <= self.longest_silence.min(SILENT))
     }
 
+    /// Whether a recovery is probably about to begin.
+    #[inline]
+    pub fn forebode_recovery(&self) -> bool {
+        (FOREBODING..2 * LEASE).contains(&self.longest_silence)
+    }
+
     /// For how long the slowest steward that answers holds lookups up.
     pub fn queueing(&self, now: Moment) -> Duration {
         self.all().map(|session| session.queueing(now)).max().unwrap_or_default()
@@ -135,10 +145,10 @@ impl Peers {
     }
 
     fn silence(&self, session: &Session, now: Moment) -> Duration {
-        match session.dial.open() {
-            Some(_) => session.silence(now),
-            None if session.peer == self.me => Duration::ZERO,
-            None => now - session.last_heard,
+        match session.has_way() {
+            true => session.silence(now),
+            false if session.peer == self.me => Duration::ZERO,
+            false => now - session.last_heard,
         }
     }
 
@@ -239,6 +249,11 @@ impl Peers {
         }
     }
 
+    /// The members that have had a shard.
+    pub fn stewards(&self) -> impl Iterator<Item = Incarnation> {
+        self.all().filter(|it| it.is_steward).map(|it| it.peer.incarnation)
+    }
+
     /// Closes every link, and returns the members.
     pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<Incarnation> {
         self.by_seat.iter_mut().flatten().for_each(|session| session.dial.close(now, links));
@@ -267,6 +282,7 @@ impl Peers {
         if !self.maintaining.due(now, MAINTAIN) {
             return;
         }
+        self.steer(now);
         let is_alert =
             self.all().any(|it| it.is_steward && (it.peer == self.me || it.is_missed(now)));
         let members = self.len();
@@ -279,15 +295,18 @@ impl Peers {
                 if now - session.last_sent >= ASK_EVERY {
                     session.send_alone();
                 }
-            } else if session.dial.open().is_none() {
+                continue;
+            }
+            if session.dial.open().is_none() {
                 if dials && (session.may_steward || !self.is_guest) {
                     let address = &map.members[&session.peer.incarnation].applicant.address;
                     session.dial.poll(now, address, local, links, io);
                 }
-            } else if session.silence(now) >= BROKEN {
+            } else if session.silence_of_link(now) >= BROKEN {
                 session.dial.close(now, links);
                 touch(session, &mut self.touched);
-            } else if session.beat(Watch { dials, is_idle, members }, now) {
+            }
+            if session.has_way() && session.beat(Watch { dials, is_idle, members }, now) {
                 session.ping(now);
                 touch(session, &mut self.touched);
             }
@@ -312,18 +331,24 @@ impl Peers {
         let (first, frames) = (self.me.seat.index(), counters.peer_frames);
         while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now) {
             let session = self.by_seat[seat].as_mut().expect("only sessions are on the agenda");
-            let link = session.dial.open().expect("only open links are on the agenda");
+            let (peer, link, via) = (session.peer, session.dial.open(), session.detour.via);
+            let mut around = Vec::new();
             let for_copies = session.is_for_copies();
             session.flush(terms, |way, bytes| {
                 counters.peer_frames += 1;
                 counters.coherence_frames += u64::from(for_copies);
                 counters.peer_datagrams += u64::from(way == Way::Datagram);
-                match way {
-                    Way::Stream => io.send(link, bytes),
-                    Way::Datagram => io.send_datagram(link, bytes),
+                match (link, way) {
+                    (Some(link), Way::Datagram) => io.send_datagram(link, bytes),
+                    (Some(link), _) => io.send(link, bytes),
+                    (None, _) => {}
                 }
+                around.extend(via.map(|_| bytes.to_vec()));
             });
             self.agenda.set(seat, session.times());
+            if let Some(via) = via {
+                self.send_around(peer, via, &around, terms.now);
+            }
         }
         if counters.peer_frames > frames {
             io.flush_datagrams();
@@ -346,7 +371,7 @@ fn touch(session: &mut Session, touched: &mut Vec<Seat>) {
 }
 
 fn times_on_link(session: &Session) -> Times {
-    session.dial.open().map_or(Times::NONE, |_| session.times())
+    if session.has_way() { session.times() } else { Times::NONE }
 }
 
 /// What the sessions wait for.

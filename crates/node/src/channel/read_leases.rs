@@ -2,7 +2,7 @@
 //!
 //! Every frame asks for them, by showing its sender's clock. The steward notes when it came. Any write that
 //! ends within a lease of the asking has an earlier stamp, so it grants once its
-//! [cutoff](crate::cutoff) has reached that time.
+//! [cutoff](crate::clocks::cutoff) has reached that time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use hotshard_format::peer::Head;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, Moment, READ_LEASE, less_drift};
 
-use crate::cutoff::Dates;
+use crate::clocks::cutoff::Dates;
 
 /// Asks are noted at least this far apart, which bounds their number.
 const NOTE_EVERY: Duration = Duration::from_millis(10);
@@ -42,8 +42,8 @@ pub struct ReadLeases {
     /// Some of the asks within a lease of the latest.
     noted: VecDeque<Ask>,
     given: Leases,
-    /// No ask that is not met yet came before this.
-    next_ask: Moment,
+    /// How many of `noted` have been met, with a lease for answers and with one for tables.
+    met: [usize; 2],
     pub held: Leases,
 }
 
@@ -75,12 +75,11 @@ impl ReadLeases {
 
     /// The latest leases that the peer may have. Each frame repeats them, since any may be lost.
     pub fn give(&mut self, Grantable { answers, tables }: Grantable) -> Leases {
-        if answers.max(tables) >= self.next_ask {
-            self.given.answers = self.given.answers.max(self.lease_for(answers));
-            self.given.tables = self.given.tables.max(self.lease_for(tables));
-            let unmet =
-                self.noted.iter().map(|ask| ask.came).find(|came| *came > answers.min(tables));
-            self.next_ask = unmet.unwrap_or_default();
+        let kinds = [(&mut self.given.answers, answers), (&mut self.given.tables, tables)];
+        for ((given, by), met) in kinds.into_iter().zip(&mut self.met) {
+            while let Some(ask) = self.noted.get(*met).filter(|ask| ask.came <= by) {
+                (*given, *met) = (Lease { asked: ask.theirs }, *met + 1);
+            }
         }
         self.given
     }
@@ -106,7 +105,9 @@ impl ReadLeases {
         self.latest = Ask { theirs, echo, came: now };
         let lapses = |it: Lease| it == Lease::default() || theirs - it.asked >= LAPSING;
         let is_lapsing = lapses(self.given.answers) && lapses(self.lease_for(cutoff));
-        while self.noted.pop_front_if(|old| theirs - old.theirs >= READ_LEASE).is_some() {}
+        while self.noted.pop_front_if(|old| theirs - old.theirs >= READ_LEASE).is_some() {
+            self.met = self.met.map(|met| met.saturating_sub(1));
+        }
         if is_lapsing || self.noted.back().is_none_or(|last| now - last.came >= NOTE_EVERY) {
             self.noted.push_back(self.latest);
         }

@@ -5,7 +5,7 @@
 //!
 //! | Kind | Messages | Leaves |
 //! |---|---|---|
-//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart |
+//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart. With time to spare, single keys wait only for the last one's answers |
 //! | Prompt | A steward's answers to lookups; the reads that follow | At once; when the round's answers are in |
 //! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
 //!
@@ -24,13 +24,22 @@ const LEAST_PERIOD: (Duration, Duration) = (Duration::from_micros(100), Duration
 /// A round is *strained* if it begins late, or before the last one's answers are in. That lengthens the period by this
 /// share. Any other shortens it, by as much as keeps one round in this many strained.
 const GROWTH: f32 = 1.0 / 16.0;
-const STRAINED_ONE_IN: u32 = 4;
+const STRAINED_ONE_IN: u32 = 16;
 /// With this many keys for each link, frames are a small part of the work, and a longer period would relieve nobody.
-const FULL: usize = 48;
+const FULL: usize = 64;
+/// With fewer keys for each link than this, frames are most of the work. That lengthens the period too, but only while it is
+/// under a fifth of the 2 ms that a lookup may take. So a light load of batches leaves the CPU to the node's callers.
+const THIN: (usize, Duration) = (12, Duration::from_micros(400));
+/// There is *time to spare* while strain has added at most one part in so many to the least period. With a period over this
+/// long, a round has too many links to wake for each one's frame.
+const SPARE: (u32, Duration) = (2, Duration::from_micros(500));
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
-/// A write may take several times as long as a lookup. So the patience is at least this many periods, up to this long.
-const PATIENCE: (u32, Duration) = (4, Duration::from_millis(10));
+/// The *ceiling* is this many times the least period of the process with the most links. Frames then take about a ninth
+/// of any core, so strain has another cause, such as a host that wakes threads late. A longer period would only add to that.
+const CEILING: u32 = 3;
+/// A write may take several times as long as a lookup. So the patience is at least this many periods, up to this many ceilings.
+const PATIENCE: (u32, u32) = (4, 2);
 /// It is longer where a period would otherwise have more patient frames than this.
 const PATIENT_FRAMES: usize = 5;
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
@@ -95,7 +104,10 @@ pub struct Scheduler {
     /// The links that recent rounds used, in sixteenths.
     links: u32,
     last_round: Moment,
-    pub members: usize,
+    /// The last round with lookups had no job of several keys.
+    all_single: bool,
+    members: usize,
+    servers: usize,
     /// No waiting job can spare more time than this.
     start_by: Option<Moment>,
     peak: Peak,
@@ -112,12 +124,17 @@ impl Scheduler {
         Self { fixed: fixed.min(LONGEST_PERIOD), ..Self::default() }
     }
 
+    pub fn set_cluster_size(&mut self, members: usize, servers: usize) {
+        (self.members, self.servers) = (members, servers);
+    }
+
     /// Takes note of a job, which is one of `jobs` under way. It gathers for at most a quarter of
-    /// its time.
+    /// its time. One that comes as the period nears its end begins the round, which spares a wake-up.
     #[inline]
     pub fn job_arrived(&mut self, jobs: usize, now: Moment, deadline: Moment) {
         self.peak.note(jobs, now);
-        let start_by = start_by(now, deadline);
+        let is_near = now < self.own_paced_until && now >= self.last_round + self.least_gap();
+        let start_by = if is_near { now } else { start_by(now, deadline) };
         self.start_by = Some(self.start_by.map_or(start_by, |earlier| earlier.min(start_by)));
     }
 
@@ -160,6 +177,7 @@ impl Scheduler {
     /// Takes note that a round which began with these jobs has lookups in it. Writes are held back
     /// for their sake, since there are then frames to ride on.
     pub fn round_has_lookups(&mut self, jobs: Jobs, now: Moment) {
+        self.all_single = jobs.all_single;
         if now - self.last_round < 2 * self.period && !self.would_idle(jobs, now) {
             self.own_paced_until = now + MEMORY;
         }
@@ -168,6 +186,18 @@ impl Scheduler {
     /// By how much a round, or an answer beyond its distance, may be late without counting as strained.
     pub fn slack(&self) -> Duration {
         self.period / 2
+    }
+
+    /// How long beyond its distance an answer may be owed when a round begins. That tells the last round's frames
+    /// from those that a steward has sent since.
+    pub fn owed_too_long(&self, now: Moment) -> Duration {
+        (now - self.last_round).clamp(self.least_gap(), self.period) * 7 / 8
+    }
+
+    /// Between paced rounds.
+    #[inline]
+    fn least_gap(&self) -> Duration {
+        self.period * 3 / 4
     }
 
     /// Whether a round that was wanted a period after the last is late.
@@ -181,16 +211,32 @@ impl Scheduler {
     /// sign that some host, or the network, is short of time for frames.
     pub fn round_began(&mut self, links: usize, keys: usize, is_strained: bool, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let least = LEAST_PERIOD.0 + LEAST_PERIOD.1 * self.links / 16;
+        let least = self.least_period();
         let steps = if keys > FULL * links {
             -1.0
-        } else if is_strained {
+        } else if is_strained || !self.all_single && keys < THIN.0 * links && self.period < THIN.1 {
             1.0
         } else {
             -1.0 / (STRAINED_ONE_IN - 1) as f32
         };
-        let own = self.period.mul_f32(1.0 + steps * GROWTH).max(least).min(LONGEST_PERIOD);
+        let own = self.period.mul_f32(1.0 + steps * GROWTH).max(least).min(self.ceiling());
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+    }
+
+    fn least_period(&self) -> Duration {
+        LEAST_PERIOD.0 + LEAST_PERIOD.1 * self.links / 16
+    }
+
+    /// A memory server has a link to each member, and a steward one to each server.
+    fn ceiling(&self) -> Duration {
+        let links = (self.links / 16).max(self.members.max(self.servers) as u32);
+        ((LEAST_PERIOD.0 + LEAST_PERIOD.1 * links) * CEILING).min(LONGEST_PERIOD)
+    }
+
+    /// Whether the hosts could take more frames and wake-ups than rounds need. If those strain them, this ends.
+    pub fn has_time_to_spare(&self) -> bool {
+        let least = self.least_period();
+        self.fixed.is_zero() && self.period <= SPARE.1.min(least + least / SPARE.0)
     }
 
     /// Whether so few jobs have lately been under way that their callers probably wait for each.
@@ -232,7 +278,8 @@ impl Scheduler {
 
     /// How long a link must have been quiet for patient messages to get a frame of their own.
     pub fn patience(&self, now: Moment) -> Duration {
-        (self.pace(now) * PATIENCE.0.max((self.members / PATIENT_FRAMES) as u32)).min(PATIENCE.1)
+        let (pace, periods) = (self.pace(now), (self.members / PATIENT_FRAMES) as u32);
+        (pace * PATIENCE.0.max(periods)).min(self.ceiling().max(pace) * PATIENCE.1)
     }
 
     /// When the reads that lookups wait for must leave: once no steward owes an answer to a round
@@ -352,7 +399,8 @@ mod tests {
                     rounds += 1;
                 }
             }
-            assert_eq!(rounds <= 110, is_paced, "{rounds}");
+            // Jobs come so often that each paced round begins after the least gap.
+            assert_eq!(rounds <= 140, is_paced, "{rounds}");
             assert_eq!(scheduler.own_period(at(100_000)) >= PERIOD, is_paced);
         }
     }
@@ -367,14 +415,54 @@ mod tests {
     }
 
     #[test]
+    fn nearly_empty_rounds_of_batches_are_further_apart() {
+        let period = |keys, all_single| {
+            let mut scheduler = Scheduler::default();
+            scheduler.round_has_lookups(Jobs { all_single, ..started(1) }, at(0));
+            (0..100).for_each(|_| scheduler.round_began(2, keys, false, at(0)));
+            (scheduler.round_due(started(0), at(1)) - at(0)).as_micros()
+        };
+        assert!((390..430).contains(&period(20, false)), "{}", period(20, false));
+        assert_eq!([period(100, false), period(20, true)], [180; 2]);
+    }
+
+    #[test]
+    fn there_is_time_to_spare_only_with_few_links_and_little_strain() {
+        let spares = |fixed, links, strained_one_in| {
+            let mut scheduler = Scheduler::new(Duration::from_micros(fixed));
+            scheduler.round_has_lookups(Jobs { all_single: true, ..started(1) }, at(0));
+            (1..=998)
+                .for_each(|nth| scheduler.round_began(links, 1, nth % strained_one_in == 0, at(0)));
+            scheduler.has_time_to_spare()
+        };
+        assert!(spares(0, 1, 20) && spares(0, 6, 20));
+        assert!(!spares(0, 1, 14) && !spares(0, LINKS, 20) && !spares(100, 1, 20));
+    }
+
+    #[test]
     fn frequent_strain_lengthens_the_period_unless_it_is_set_by_hand() {
         let period = |fixed, strained_one_in| {
             let mut scheduler = Scheduler::new(fixed);
+            scheduler.set_cluster_size(40, 12);
             (1..=998)
                 .for_each(|nth| scheduler.round_began(LINKS, 1, nth % strained_one_in == 0, at(0)));
             scheduler.round_due(started(0), at(1)) - at(0)
         };
         assert_eq!([2, 20].map(|it| period(Duration::ZERO, it)), [LONGEST_PERIOD, PERIOD]);
         assert_eq!(period(PERIOD / 2, 1), PERIOD / 2);
+    }
+
+    #[test]
+    fn strain_holds_requests_back_only_as_far_as_the_cluster_has_frames_to_save() {
+        let waits = |members, servers| {
+            let mut scheduler = Scheduler::default();
+            scheduler.set_cluster_size(members, servers);
+            (0..100).for_each(|_| scheduler.round_began(2, 20, true, at(0)));
+            scheduler.job_arrived(2, at(1), Moment::NEVER);
+            scheduler.round_has_lookups(started(1), at(1));
+            [scheduler.own_period(at(1)), scheduler.patience(at(1))].map(|it| it.as_micros())
+        };
+        assert_eq!([waits(3, 4), waits(4, 2)], [[780, 1560]; 2]);
+        assert_eq!([waits(40, 2), waits(3, 40), waits(128, 40)], [[5000, 10_000]; 3]);
     }
 }

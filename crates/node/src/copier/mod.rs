@@ -19,6 +19,8 @@ use transfer::{Outcome, Transfer};
 
 /// The longest read or write. A lookup on the same link waits for at most one of them from each twin.
 const PIECE: u32 = 64 << 10;
+/// Each twin that is under way adds a few pieces to the longest turn.
+const AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub struct Copier {
@@ -33,17 +35,25 @@ pub struct Copier {
 }
 
 impl Copier {
+    pub fn is_busy(&self) -> bool {
+        !self.transfers.is_empty()
+    }
+
     pub fn poll(&mut self, ctx: &mut Context) {
         if std::mem::replace(&mut self.followed, ctx.map.version) != ctx.map.version {
             self.follow(ctx);
         }
         self.tempo.follow(ctx);
         let (mut twins, mut flawed) = (Vec::new(), Vec::new());
+        let mut under_way = 0;
         for (&(begun, segment), transfer) in &mut self.transfers {
             match transfer.poll(ctx, &mut self.tempo) {
                 Some(Outcome::Written) => twins.push((segment, begun)),
                 Some(Outcome::Flawed) => flawed.push(Proposal::Flawed { segment, begun }),
-                None => {}
+                None => under_way += 1,
+            }
+            if under_way == AT_ONCE {
+                break;
             }
         }
         let ended = twins.len() + flawed.len();

@@ -15,8 +15,9 @@ use hotshard_wire::verb::Verb;
 use super::PIECE;
 use super::tempo::Tempo;
 use crate::context::Context;
-use crate::log_reader::{Found, LogReader, Reply};
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
+use crate::log_reader::{Found, LogReader};
 
 /// The most writes that may be unanswered.
 const IN_FLIGHT: usize = 2;

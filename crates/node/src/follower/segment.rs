@@ -14,8 +14,9 @@ use hotshard_wire::verb::Verb;
 
 use super::Gap;
 use crate::context::Context;
-use crate::log_reader::{Checked, Found, LogReader, Reply};
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
+use crate::log_reader::{Checked, Found, LogReader};
 
 /// The time between two looks at the footers, and between two searches.
 const LOOK: Duration = Duration::from_millis(20);

@@ -15,11 +15,11 @@ use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::footer::Footer;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_map::{Map, SegmentState, Span};
 
 use self::correct::Corrector;
-pub use self::replica::Reply;
 use self::replica::{CHUNKS, Place, Replica, Sight, Wanting};
 use crate::context::Context;
 
@@ -179,6 +179,28 @@ impl LogReader {
         Self { leap: Leap::Wanted, longest_read: MAX_VALUE as u32, is_hurried: true, ..self }
     }
 
+    /// Fetches, without judging them, the untrimmed batches that one replica's footer shows so far. Their writer
+    /// may be alive, but it only adds to them.
+    pub fn read_ahead(&mut self, ctx: &mut Context) -> Option<()> {
+        self.follow_map(ctx);
+        let which = *self.present(ctx)?.first()?;
+        self.replicas.swap(0, which);
+        let replica = &mut self.replicas[0];
+        replica.fetch_footer(ctx, self.at);
+        let Footer { trimmed, end, .. } = replica.footer()?;
+        replica.fetch(ctx, self.at.plus(trimmed), end.saturating_sub(trimmed), self.longest_read);
+        Some(())
+    }
+
+    /// Takes over only the batches that were read ahead. The segment may have got more since, or its first footer.
+    pub fn with_batches_of(self, mut early: Self) -> Self {
+        if !upheld(Rule::EndAfterFence) {
+            return early;
+        }
+        early.replicas.iter_mut().for_each(Replica::forget_footer);
+        Self { replicas: early.replicas, ..self }
+    }
+
     pub fn in_pieces_of(self, longest_read: u32) -> Self {
         Self { longest_read, ..self }
     }
@@ -315,7 +337,11 @@ impl LogReader {
                 if self.known_end.is_none() {
                     replica.fetch_footer(ctx, at);
                 }
-                self.asked_bytes += u64::from(replica.fetch(ctx, at, length, self.longest_read));
+                // What was read ahead must be kept until the footer says where to begin.
+                if !(matches!(self.leap, Leap::Wanted) && replica.has_bytes()) {
+                    let asked = replica.fetch(ctx, at, length, self.longest_read);
+                    self.asked_bytes += u64::from(asked);
+                }
             }
         }
     }
@@ -495,5 +521,26 @@ impl SpanReader {
                 Some(Found::Unsure) | None => which += 1,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
+    use hotshard_map::{Change, Extent, Segment};
+
+    use super::*;
+
+    #[test]
+    fn a_segment_that_was_read_ahead_of_its_first_footer_does_not_pass_for_unused() {
+        let (mut map, segment, born) = (Map::default(), SegmentId(0), MapVersion(3));
+        let replicas = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 }).into();
+        let open = Segment { born, replicas, state: SegmentState::Open(Incarnation(1)) };
+        map.change(Change::Segment(segment, Some(open)));
+        let reader = |map: &Map| LogReader::new(map, Address { segment, born, offset: 0 }, |id| id);
+        let early = reader(&map);
+        assert!(matches!(early.at_blank(), Found::End));
+        map.footed.insert(segment);
+        assert!(matches!(reader(&map).with_batches_of(early).at_blank(), Found::Damaged));
     }
 }

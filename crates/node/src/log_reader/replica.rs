@@ -1,7 +1,5 @@
 //! What a reader of a log has from one replica, and what those bytes show.
 
-use std::sync::{Arc, OnceLock};
-
 use hotshard_format::batch::{HEAD, Stamped, Stored, Unreadable};
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::footer::{FOOTER, Footer};
@@ -12,24 +10,11 @@ use hotshard_wire::verb::Verb;
 
 use super::correct::Corrector;
 use crate::context::Context;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
 
 /// The first read in a segment, which may well be an empty spare, and the longest read.
 pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
-
-/// Takes the result of one read, which is empty if the link broke.
-#[derive(Clone, Debug, Default)]
-pub struct Reply(Arc<OnceLock<Vec<u8>>>);
-
-impl Reply {
-    pub fn get(&self) -> Option<&[u8]> {
-        self.0.get().map(Vec::as_slice)
-    }
-
-    pub fn set(self, result: Option<&[u8]>) {
-        self.0.get_or_init(|| result.unwrap_or_default().to_vec());
-    }
-}
 
 /// What one replica has at an address.
 pub enum Sight {
@@ -90,6 +75,14 @@ impl Replica {
     /// The same, if its place has been read.
     pub fn read_footer(&self) -> Result<Option<Footer>, Wanting> {
         self.footer.ok_or(Wanting(0))
+    }
+
+    pub fn forget_footer(&mut self) {
+        (self.footer, self.footer_reply) = (None, None);
+    }
+
+    pub fn has_bytes(&self) -> bool {
+        !self.bytes.is_empty()
     }
 
     /// Takes in the replies that have come, and says whether one is still awaited.

@@ -57,9 +57,8 @@ impl Node {
                 self.wall_clocks.granted(&grant, self.ctx.now);
             }
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
-            ToNode::Map(map) if map.settings.cluster != cluster => return None,
             ToNode::Map(map) if map.version > self.ctx.map.version => {
-                self.ctx.map = *map;
+                self.ctx.map = map.unpack().filter(|map| map.settings.cluster == cluster)?;
                 self.follow(Touched::everything(&self.ctx.map));
             }
             ToNode::Map(_) => {}
@@ -96,6 +95,7 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
+        self.reader.follow(&self.ctx.map, &touched.shards);
         self.mirror.follow_passed(self.ctx.map.passed.time);
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use hotshard_format::ids::Incarnation;
 use hotshard_format::peer::{Head, Message, SentWrite};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, UnixMillis};
@@ -12,8 +13,8 @@ use zerocopy::FromBytes;
 
 use super::Node;
 use crate::channel::session::{Peer, Way};
-use crate::proof::Held;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
+use crate::context::proof::Held;
 
 /// The messages whose cache misses overlap.
 const STRIDE: usize = 32;
@@ -116,14 +117,23 @@ impl Node {
             Message::Locate(parcel, fingerprints) => {
                 steward.locate(ctx, peer, parcel, fingerprints)
             }
+            Message::Tags(parcel, shard, buckets) => {
+                steward.list_tags(ctx, (peer, parcel), shard, buckets)
+            }
             Message::Located(parcel, locations) => {
                 self.reader.received(ctx, ParcelId(parcel), Some(locations))
             }
+            Message::Loading(keys) => steward.told_of_load(ctx, keys),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),
             Message::Supply(shard, epoch, page, slots) => {
                 steward.supplied(ctx, peer, shard, (epoch, page), &slots)
             }
+            Message::Ids { shard, epoch, key, about } => {
+                steward.told_of_ids(ctx, peer, (shard, epoch, key.into()), *about)
+            }
+            Message::Relay(to, frames) => ctx.peers.relay(peer, to, frames, ctx.now),
+            Message::Relayed(from, frames) => _ = self.relayed_frames(peer, from, frames),
             Message::Used(of, lookups) => steward.copy_used(ctx, of, lookups),
             Message::Invalidate(of) => {
                 if let (lookups @ 1.., Some(session)) =
@@ -138,8 +148,19 @@ impl Node {
             | Message::Value { request, .. }
             | Message::Page { request, .. }
             | Message::Refused(request)
+            | Message::Shed(request)
             | Message::Failed(request, _) => self.origin.replied(ctx, request, message),
         }
+    }
+
+    #[cold]
+    fn relayed_frames(&mut self, relay: Peer, from: Incarnation, mut frames: &[u8]) -> Option<()> {
+        let from = self.ctx.peers.named(from)?;
+        self.ctx.peers.session(from)?.detour.came_by(relay, frames.is_empty(), self.ctx.now);
+        while let Some(body) = frame::take(&mut frames, frame::MAX_BODY).ok()? {
+            self.peer_frame(from, Way::Relay, body)?;
+        }
+        Some(())
     }
 
     /// Takes in the frames that this node has for itself.

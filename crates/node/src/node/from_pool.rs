@@ -1,6 +1,7 @@
 //! Hands each result from a memory server to the part that asked for it.
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::record::Record;
 use hotshard_format::time::Moment;
 use hotshard_map::{Errand, StampWords, ToCoordinator};
 use hotshard_wire::region;
@@ -9,7 +10,7 @@ use hotshard_wire::verb::Verb;
 use super::Node;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::word_at;
-use crate::purpose::{Purpose, Reader};
+use crate::context::purpose::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
 const AHEAD: usize = 8;
@@ -84,6 +85,9 @@ impl Node {
     #[inline]
     fn result(&mut self, server: ServerId, purpose: Purpose, result: Option<&[u8]>) {
         let (ctx, life) = (&mut self.ctx, &mut self.life);
+        if purpose.transfers_a_table() {
+            self.last_transfer = ctx.now;
+        }
         let mut record = |at| ctx.check_record(server, at, result);
         match purpose {
             Purpose::Proof(number) => {
@@ -110,7 +114,7 @@ impl Node {
             Purpose::Append { batch, attempt } => {
                 life.steward.appended(ctx, server, (batch, attempt), result)
             }
-            Purpose::WriteBack(swaps) => life.steward.swapped(ctx, &swaps, result),
+            Purpose::WriteBack(swaps) => life.steward.swapped(ctx, swaps, (server, result)),
             Purpose::Draft { shard, born } => {
                 life.steward.draft_written(shard, born, result.is_some())
             }
@@ -158,6 +162,11 @@ impl Node {
             Purpose::Segment(at, Reader::Scan(request, attempt)) => {
                 let record = record(at);
                 origin.scanned(ctx, request, attempt, record);
+            }
+            Purpose::Segment(at, Reader::ScanStart(request, attempt)) => {
+                let start =
+                    result.and_then(|bytes| Record::decode_start(bytes, at, &ctx.checksums));
+                origin.start_scanned(ctx, request, attempt, start.map(|(start, _)| start));
             }
             Purpose::Parcel(id) => self.reader.received(ctx, id, result),
             _ => {}

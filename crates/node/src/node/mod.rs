@@ -1,19 +1,24 @@
 //! The node as its driver sees it: inputs, one `poll`, and outputs.
 
 mod audit;
+mod departure;
 mod from_coordinator;
 mod from_peer;
 mod from_pool;
+mod hot_keys;
+pub mod mirror;
 mod proving;
 mod reading;
 mod report;
 mod rounds;
+pub mod trouble;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
 use hotshard_format::packed::PackedWrite;
+use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
@@ -21,21 +26,21 @@ use hotshard_reader::Reader;
 use hotshard_wire::{Identity, Role};
 
 use self::report::Reporter;
+use crate::channel::coordinators::Coordinators;
 use crate::channel::dial::Links;
 use crate::channel::session::{Peer, Terms, Way};
+use crate::clocks::wall::WallClocks;
 use crate::context::Context;
-use crate::coordinators::Coordinators;
 use crate::copier::Copier;
-use crate::departure::{Departure, Stage};
-use crate::floor::Raiser;
-use crate::hot_keys::HotKeys;
+use crate::fencing::floor::Raiser;
+use crate::fencing::sweep::Sweeper;
+use crate::node::departure::{Departure, Stage};
+use crate::node::hot_keys::HotKeys;
+use crate::node::trouble::{Loss, Stewards, Trouble};
 use crate::origin::Origin;
 use crate::pace::Every;
 use crate::recovery::Recoverer;
 use crate::steward::Steward;
-use crate::sweep::Sweeper;
-use crate::trouble::{Loss, Stewards, Trouble};
-use crate::wall::WallClocks;
 use crate::{Config, Deadline, Io, Job, LinkId, Mirror, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
@@ -78,9 +83,12 @@ pub struct Node {
     met_other_cluster: bool,
     reporter: Reporter,
     tick: Every,
-    /// When the last pool round began, and whether anything has come in since.
+    /// When the last pool round or round of reads began, and whether anything has come in since a pool round.
     pool_round_began: Moment,
+    poll_due: Moment,
     has_news: bool,
+    /// When a result last came for the transfer of a table.
+    last_transfer: Moment,
     own_frames: Vec<u8>,
     follower: Option<Box<crate::Follower>>,
 }
@@ -107,7 +115,9 @@ impl Node {
             reporter: Reporter::default(),
             tick: Every::default(),
             pool_round_began: Moment::default(),
+            poll_due: Moment::NEVER,
             has_news: true,
+            last_transfer: Moment::default(),
             own_frames: Vec::new(),
             follower: None,
         }
@@ -139,21 +149,29 @@ impl Node {
     /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s. A
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Deadline, now: Now) {
-        if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
-            self.mirror.written(key, self.ctx.counters.writes);
-        } else if let Job::Lookups(lookups) = &job {
-            self.life.steward.spare.look_up(lookups.len(), now.moment);
-        }
-        self.input_at(now);
-        match job {
-            Job::Lookups(lookups) => self.look_up(ticket, lookups, deadline.at),
-            job => self.origin.submit(
-                &mut self.ctx,
-                ticket,
-                job,
-                deadline,
-                self.departure.takes_jobs(),
-            ),
+        self.submit_all(std::iter::once((ticket, job, deadline)), now);
+    }
+
+    /// As [`submit`](Self::submit) for each, but it works the time out only once.
+    pub fn submit_all(&mut self, jobs: impl Iterator<Item = (Ticket, Job, Deadline)>, now: Now) {
+        self.set_time(now);
+        for (ticket, job, deadline) in jobs {
+            if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
+                self.mirror.written(key, self.ctx.counters.writes);
+            } else if let Job::Lookups(lookups) = &job {
+                self.life.steward.spare.look_up(lookups.len(), now.moment);
+            }
+            self.has_news = true;
+            match job {
+                Job::Lookups(lookups) => self.look_up(ticket, lookups, deadline.at),
+                job => self.origin.submit(
+                    &mut self.ctx,
+                    ticket,
+                    job,
+                    deadline,
+                    self.departure.takes_jobs(),
+                ),
+            }
         }
     }
 
@@ -199,6 +217,7 @@ impl Node {
         {
             return self.coordinators.opened(which, link, ctx.now, links);
         }
+        self.life.sweeper.connected(link, links);
         match ctx.peers.find(link).filter(|&peer| self.member(remote) == Some(peer)) {
             Some(peer) => self.peer_linked(peer, link),
             None => self.closed(link, now),
@@ -273,6 +292,7 @@ impl Node {
         if self.departure.stage != Stage::Left {
             let (local, renewal) = (self.identity(), self.tell_coordinators());
             self.coordinators.poll(renewal, local, &mut self.links, io);
+            self.life.sweeper.oust(&self.ctx, local, &mut self.links, io);
         }
         self.links.flush(io);
     }
@@ -287,13 +307,20 @@ impl Node {
             && self.reader.is_empty()
             && ctx.proofs.is_empty();
         self.departure.poll(ctx, steward, is_idle);
-        ctx.scheduler.members = ctx.map.members.len();
+        ctx.scheduler.set_cluster_size(ctx.map.members.len(), ctx.map.servers.len());
         steward.advance_cutoff(ctx);
         ctx.peers.watch(ctx.now, ctx.shown());
         self.stewards.watch(ctx);
+        if let Some(keys) = ctx.config.tuning.loading {
+            for steward in Vec::from_iter(ctx.peers.stewards()) {
+                let session = ctx.peers.responsive(steward, ctx.now);
+                session.into_iter().for_each(|it| it.send_patiently(&Message::Loading(keys)));
+            }
+        }
         let for_copies = steward.copy_budget() * u64::from(ctx.config.tuning.keeps_copies());
-        self.reader.copies_mut().age(ctx.now, for_copies);
+        self.reader.age(ctx.now, for_copies);
         self.life.sweeper.poll(ctx);
+        self.life.recoverer.foresee(ctx);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
         if ctx.is_member() {
             ctx.report_damage();
@@ -316,7 +343,7 @@ impl Node {
             },
             grantable: self.life.steward.grantable(&self.ctx),
             period: self.ctx.scheduler.own_period(self.ctx.now),
-            patience: self.ctx.scheduler.patience(self.ctx.now),
+            patience: self.peers_patience(),
             looks_up: self.life.steward.spare.looks_up(self.ctx.now),
         }
     }
@@ -328,6 +355,7 @@ impl Node {
             Stage::Staying => tracing::warn!(incarnation = ctx.me.0, "no longer a member"),
             _ => tracing::info!(incarnation = ctx.me.0, "left the cluster"),
         }
+        self.life.sweeper.hang_up(ctx, &mut self.links);
         let purposes = ctx.pool.close_all(ctx.now, &mut self.links);
         let stewards = ctx.peers.close_all(ctx.now, &mut self.links);
         self.origin.evicted(ctx, &stewards);

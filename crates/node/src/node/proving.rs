@@ -1,4 +1,4 @@
-//! Gets [proofs](crate::proof) for the requests that are held, and passes on those that have one.
+//! Gets [proofs](crate::context::proof) for the requests that are held, and passes on those that have one.
 
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use crate::Io;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::proof::Held;
-use crate::steward::{Steward, Swap};
+use crate::context::proof::Held;
+use crate::context::tokens::Swap;
+use crate::steward::Steward;
 
 /// How long requests wait for a clock while no memory server answers. The writes under way are then
 /// made overdue, and new ones are sent back.

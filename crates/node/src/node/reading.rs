@@ -16,7 +16,7 @@ use hotshard_wire::verb::Verb;
 use super::Node;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
 use crate::{Done, Job, Lookups, Ticket};
 
 /// A server that waits for a core is seldom kept from it for this long.
@@ -83,6 +83,10 @@ impl Host for Context {
         self.pool.bulk_window()
     }
 
+    fn room(&self, server: ServerId) -> usize {
+        self.pool.room(server)
+    }
+
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
         self.missed.guard(&mut self.pool, server, self.now);
         self.pool.send(server, reads, Purpose::Parcel(parcel))
@@ -92,9 +96,9 @@ impl Host for Context {
         self.peers.named(steward).map(|peer| peer.seat)
     }
 
-    fn ask(&mut self, owner: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool {
+    fn ask(&mut self, owner: Incarnation, question: &Message<'_>) -> bool {
         let session = self.peers.named(owner).and_then(|peer| self.peers.session(peer));
-        session.map(|session| session.ask(&Message::Locate(parcel.0, fingerprints))).is_some()
+        session.map(|session| session.ask(question)).is_some()
     }
 }
 
@@ -102,6 +106,7 @@ impl Node {
     /// Gives a batch to the reader, or to the origin while no table can be read, or refuses it in an overload.
     #[inline]
     pub(super) fn look_up(&mut self, ticket: Ticket, lookups: Lookups, by: Moment) {
+        lookups.prefetch_head();
         let (ctx, is_open) = (&mut self.ctx, self.departure.takes_jobs());
         let (now, deadline) = (ctx.now, by.min(ctx.now + REQUEST_LIMIT));
         let can_read = ctx.config.tuning.has_reader()
@@ -114,7 +119,6 @@ impl Node {
         let refused = if !self.origin.takes_batch(&lookups, now, deadline) {
             Some(lookups)
         } else if is_open && can_read {
-            lookups.claim();
             self.reader.submit(ticket.0, lookups, [now, deadline])
         } else {
             return self.origin.submit(ctx, ticket, Job::Lookups(lookups), deadline, is_open);
@@ -142,12 +146,24 @@ impl Node {
         }
     }
 
-    /// Whether the reader's next reads should leave without waiting for a round, since nothing would join them.
+    /// Whether the reader's next reads should leave without waiting for a round.
     pub(super) fn is_reader_held_up(&self) -> bool {
-        self.reader.is_held_up() && !self.ctx.scheduler.gathers(self.jobs(), self.ctx.now)
+        self.reader.is_held_up()
+            && (self.reads_eagerly() || !self.ctx.scheduler.gathers(self.jobs(), self.ctx.now))
+    }
+
+    /// Whether the node wakes for each of the reader's answers, and sends what follows once all are in. That takes more
+    /// CPU time, and is for callers of single keys, who may need several in turn.
+    pub(super) fn reads_eagerly(&self) -> bool {
+        !self.reader.is_empty()
+            && self.reader.has_only_singles()
+            && self.ctx.scheduler.has_time_to_spare()
     }
 
     pub(super) fn poll_reader(&mut self) {
+        // The origin's jobs wait for congested links, and would starve if the reader kept those full.
+        let pool = &self.ctx.pool;
+        self.reader.hold_back(pool.is_congested(self.ctx.now) && pool.has_long_queues());
         self.reader.poll(&self.ctx);
         let Tally { by_copies, by_tables, by_owners, referred, repeated } =
             std::mem::take(&mut self.reader.tally);

@@ -121,6 +121,7 @@ impl Node {
         let ctx = &self.ctx;
         Reach {
             silent_peers: ctx.peers.suspects(ctx.now),
+            relayed_peers: ctx.peers.relayed(),
             silent_servers: ctx.pool.silent(ctx.now),
             links: ctx.pool.links(ctx.now),
             usual_stall: self.reporter.usual_stall(),

@@ -7,29 +7,41 @@ use hotshard_reader::Pace;
 
 use super::{Node, TICK};
 use crate::channel::peers::Outlook;
-use crate::turn::Turn;
-use crate::{Io, Lookups, Ticket};
+use crate::context::turn::Turn;
+use crate::node::departure::Stage;
+use crate::{Io, LinkId, Lookups, Ticket};
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
 const HURRIED: Duration = Duration::from_micros(250);
+/// A transfer of a table that has had no result for this long is taken to have ended.
+const AFTER_TRANSFER: Duration = Duration::from_millis(20);
 
 impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
+        self.ctx.lag = (3 * self.ctx.lag + (self.ctx.now - self.poll_due).min(4 * TICK)) / 4;
         self.mirror.follow_wall(now, self.ctx.wall);
+        self.show_life_by(io);
         self.poll_reader();
         self.origin.poll(&mut self.ctx);
+        self.show_life_by(io);
         let is_due = self.round_due() <= self.ctx.now;
         let reads = is_due && self.reader.wants_round() || self.is_reader_held_up();
         let pace = if reads { self.pace() } else { Pace::default() };
         let asked = self.ctx.counters.lookups_owner;
         let began = is_due && self.start_round();
+        self.show_life_by(io);
         self.ctx.gathering = self.ctx.scheduler.patience(self.ctx.now).min(self.longest_wait());
         let asked = self.ctx.counters.lookups_owner - asked;
         let keys = self.reader.unasked();
         let links = if reads { self.reader.round(&mut self.ctx, pace) } else { 0 };
+        let lookups_first = self.puts_lookups_first();
+        if lookups_first && (links > 0 || is_due && self.ctx.pool_is_due) {
+            self.send_to_pool(io);
+        }
+        self.show_life_by(io);
         self.deliver_own();
         self.release_proven();
         self.life.steward.answer_all(&mut self.ctx);
@@ -41,19 +53,45 @@ impl Node {
         if began {
             self.count_round(asked as usize, (keys, links), pace);
         }
-        if links > 0 || self.pool_round_due(peers) <= self.ctx.now {
+        let works = links > 0 && !lookups_first || self.pool_round_due(peers) <= self.ctx.now;
+        if works {
+            self.show_life_by(io);
             self.pool_round(io);
-            peers = self.send_to_peers(io);
-        } else if self.ctx.pool_is_due {
+        }
+        if self.ctx.pool_is_due && !(lookups_first && self.can_verbs_wait_for_round()) {
             self.send_to_pool(io);
+        }
+        if works || links > 0 {
+            self.pool_round_began = self.ctx.now;
+            self.keep_in_touch(io);
+        }
+        if works {
+            peers = self.send_to_peers(io);
         }
         self.seek_proof(io);
         if reads {
             self.poll_reader();
         }
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
+        self.show_life_by(io);
         self.ctx.turn = self.ctx.turn.fresh();
-        self.next_poll(peers)
+        let due = self.next_poll(peers);
+        self.poll_due = due.max(self.ctx.now);
+        due
+    }
+
+    /// Keeps the node from being evicted in a long turn. A thread with a small share of a core can need a whole
+    /// lease for 10 ms of work, so a driver calls this between the pieces of its input.
+    #[inline]
+    pub fn show_life(&mut self, now: Moment, send: impl FnMut(LinkId, &[u8])) {
+        if self.departure.stage != Stage::Left {
+            self.coordinators.repeat_renewals(now, send);
+        }
+    }
+
+    fn show_life_by(&mut self, io: &mut impl Io) {
+        let now = self.ctx.turn.now().unwrap_or(self.ctx.now);
+        self.show_life(now, |link, frames| io.send(link, frames));
     }
 
     /// Has turns end by this clock too, and not only by the work that they count.
@@ -96,7 +134,7 @@ impl Node {
     /// For how long after the start of a turn the driver should leave its sockets unread, if it may sleep.
     pub fn rest(&self) -> Duration {
         let has_lookups = self.origin.has_started_lookups() || self.reader.has_started();
-        match has_lookups || self.life.steward.has_shards() {
+        match (has_lookups || self.life.steward.has_shards()) && !self.reads_eagerly() {
             true => self.ctx.scheduler.rest(self.jobs(), self.ctx.now).min(self.longest_wait() / 2),
             false => Duration::ZERO,
         }
@@ -129,14 +167,31 @@ impl Node {
         let (least, longest) = ctx.pool.waits(ctx.now.min(ctx.looked));
         Pace {
             allowed: least + slack,
-            is_behind: self.life.steward.is_behind(),
-            are_servers_late: longest > least + slack,
+            is_behind: self.life.steward.is_behind() || ctx.is_saturated(),
+            are_servers_late: longest > least + ctx.scheduler.owed_too_long(ctx.now),
             is_late: self.reader.has_started() && ctx.scheduler.is_late(ctx.now),
         }
     }
 
     fn round_due(&self) -> Moment {
         self.ctx.scheduler.round_due(self.jobs(), self.ctx.now)
+    }
+
+    /// Whether the reader's frames leave before the steward works, and that work keeps a pace of its own. This would
+    /// slow whatever takes many round trips in turn, so it holds only while nothing is being moved or mended.
+    fn puts_lookups_first(&self) -> bool {
+        let (ctx, life) = (&self.ctx, &self.life);
+        ctx.scheduler.gathers(self.jobs(), ctx.now)
+            && self.reader.has_started()
+            && ctx.pool.is_on_time(ctx.now)
+            && ctx.now - self.last_transfer >= AFTER_TRANSFER
+            && self.longest_wait() == Duration::MAX
+            && !(life.steward.is_behind() || life.copier.is_busy() || self.follower.is_some())
+    }
+
+    fn can_verbs_wait_for_round(&self) -> bool {
+        let pool = &self.ctx.pool;
+        self.round_due() > self.ctx.now && !pool.is_laden() && !pool.holds_up_lookups()
     }
 
     fn start_round(&mut self) -> bool {
@@ -167,6 +222,14 @@ impl Node {
             ctx.now,
         );
         self.has_news = true;
+    }
+
+    /// Patient frames wait for the end of a cycle that is under way. They so fall into step with the cycles,
+    /// and a reply need not wait for a frame of its own.
+    pub(super) fn peers_patience(&self) -> Duration {
+        let patience = self.ctx.scheduler.patience(self.ctx.now);
+        let waits = !patience.is_zero() && self.life.steward.is_in_cycle(&self.ctx);
+        if waits { 2 * patience } else { patience }
     }
 
     fn send_to_peers(&mut self, io: &mut impl Io) -> Outlook {
@@ -202,10 +265,10 @@ impl Node {
         waited.map_or(Duration::MAX, |waited| HURRIED.max(waited / 4))
     }
 
-    /// Does all that is not worth doing more often than the pool is sent to, and sends to it.
+    /// Does all that is not worth doing more often than the pool is sent to.
     fn pool_round(&mut self, io: &mut impl Io) {
         let ctx = &mut self.ctx;
-        (ctx.wake, self.pool_round_began) = (ctx.now + TICK, ctx.now);
+        ctx.wake = ctx.now + TICK;
         let before = ctx.scheduler.pool_round_began(ctx.now);
         ctx.scheduler.reads_left();
         ctx.last_pool_round =
@@ -228,8 +291,7 @@ impl Node {
         let (local, ctx) = (self.identity(), &mut self.ctx);
         ctx.pool.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
         ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
-        self.send_to_pool(io);
-        self.keep_in_touch(io);
+        self.ctx.pool_is_due = true;
     }
 
     fn send_to_pool(&mut self, io: &mut impl Io) {
@@ -237,5 +299,48 @@ impl Node {
         ctx.pool_is_due = false;
         self.life.steward.post_watermark(ctx);
         ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_wire::{Identity, Role};
+
+    use super::*;
+    use crate::{Config, Done};
+
+    #[derive(Default)]
+    struct Sent(Vec<Vec<u8>>);
+
+    impl Io for Sent {
+        fn dial(&mut self, _: LinkId, _: &str, _: Identity) {}
+        fn close(&mut self, _: LinkId) {}
+        fn send(&mut self, _: LinkId, frames: &[u8]) {
+            self.0.push(frames.into());
+        }
+        fn send_datagram(&mut self, _: LinkId, _: &[u8]) {}
+        fn complete(&mut self, _: Ticket, _: Done) {}
+    }
+
+    #[test]
+    fn a_long_turn_repeats_the_last_renewal_unchanged_but_not_for_ever() {
+        fn at(millis: u64) -> Moment {
+            Moment(millis * 1_000_000)
+        }
+        let config = Config { coordinators: vec!["one".into()], ..Config::for_tests() };
+        let (mut node, mut sent) = (Node::new(config, Default::default(), 1), Sent::default());
+        node.poll(Now::default(), &mut sent);
+        node.connected(LinkId(1), Identity::anonymous(Role::Coordinator), Now::default());
+        let began = Now { moment: at(10), ..Now::default() };
+        node.poll(began, &mut sent);
+        assert_eq!(sent.0.len(), 1);
+        node.time_turns_by(|| at(200));
+        node.poll(began, &mut sent);
+        let counts = [300, 400, 1000, 1200].map(|millis| {
+            node.show_life(at(millis), |link, frames| sent.send(link, frames));
+            sent.0.len()
+        });
+        assert_eq!(counts, [2, 3, 4, 4]);
+        assert!(sent.0.iter().all(|frames| *frames == sent.0[0]));
     }
 }

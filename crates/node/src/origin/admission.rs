@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-use crate::pace::Every;
+use crate::pace::{Every, Overload};
 
 /// The weight that may be under way at once. One lookup weighs 1.
 const WINDOW: usize = 8192;
@@ -21,7 +21,7 @@ const TOTAL: usize = 1 << 19;
 /// The weight that may wait for silent stewards, beside all that.
 const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
-const QUEUE: Duration = Duration::from_millis(250);
+const QUEUE: Duration = Overload::LONG_LINE;
 
 /// Each class of jobs has its own [`Admission`], and they start in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,12 @@ pub enum Class {
 
 impl Class {
     pub const ALL: [Self; 4] = [Self::Light, Self::Stores, Self::Bulk, Self::Deep];
+
+    /// Whether its jobs are the writes that can overload a log.
+    #[inline]
+    pub fn fills_logs(self) -> bool {
+        matches!(self, Self::Stores | Self::Bulk)
+    }
 }
 
 impl Index<Class> for [Admission; 4] {
@@ -78,7 +84,7 @@ impl Pass {
     }
 }
 
-/// The weight that one poll may start. It shrinks while the node's steward is behind.
+/// The weight that one poll may start. It shrinks while the node's steward stays behind from one round to the next.
 ///
 /// Every batch in the cluster needs this node's shards, and only its own callers need its jobs. Long
 /// polls for those would starve the steward's writes and its cleaner, and so stop all puts.
@@ -86,6 +92,9 @@ impl Pass {
 pub struct Quota(usize);
 
 impl Quota {
+    /// In saturation each class gets as much, so that none crowds out another.
+    pub const LEAST: [usize; 4] = [LEAST_QUOTA; 4];
+
     /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
     /// Bulk writes get the least while the thread is `shared` with lookups.
     pub fn next(&mut self, behind: bool, shared: bool) -> [usize; 4] {
@@ -155,8 +164,9 @@ impl Admission {
         self.can_start().then(|| self.waiting.pop_front())?.map(|(id, _)| id)
     }
 
-    pub fn first(&self) -> Option<u64> {
-        self.waiting.front().map(|&(id, _)| id)
+    /// The jobs that wait, the next one first.
+    pub fn line(&self) -> impl Iterator<Item = u64> + Clone {
+        self.waiting.iter().map(|&(id, _)| id)
     }
 
     pub fn can_start(&self) -> bool {
@@ -198,6 +208,12 @@ impl Admission {
         self.waiting.retain(|&(id, _)| is_running(id));
     }
 
+    /// Whether a whole window waits for a start.
+    #[inline]
+    pub fn has_long_queue(&self) -> bool {
+        self.total - self.started >= WINDOW
+    }
+
     pub fn has_queue(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -227,7 +243,14 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::write::Write;
+
     use super::*;
+    use crate::channel::pool::Pool;
+    use crate::context::Context;
+    use crate::origin::Origin;
+    use crate::steward::Steward;
+    use crate::{Config, Job, Ticket};
 
     const MS: u64 = 1_000_000;
 
@@ -255,6 +278,37 @@ mod tests {
             (0..20).map(|_| quota.next(false, true)).max(),
             Some([WINDOW, WINDOW / 2, LEAST_QUOTA, WINDOW])
         );
+    }
+
+    #[test]
+    fn only_a_steward_that_stays_behind_shortens_the_rounds() {
+        for (catches_up, quota) in [(true, WINDOW), (false, LEAST_QUOTA)] {
+            let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
+            let mut idle = Steward::default();
+            for round in 0..100 {
+                if catches_up {
+                    idle.serve(ctx);
+                }
+                origin.start_round(ctx, round % 2 == 1);
+            }
+            assert_eq!(origin.quota.0, quota);
+        }
+    }
+
+    #[test]
+    fn long_round_trips_shorten_only_the_rounds_of_a_node_that_lags() {
+        for (lag, starts_all) in [(1, true), (20, false)] {
+            let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
+            (ctx.pool, ctx.lag) = (Pool::answering(8, 15), Duration::from_millis(lag));
+            for nth in 0..300 {
+                let write = Write::Delete { return_old: false };
+                let job = Job::Write { key: b"key".into(), write };
+                origin.submit(ctx, Ticket(nth), job, Moment::NEVER, true);
+            }
+            origin.quota = Quota(WINDOW);
+            origin.start_round(ctx, false);
+            assert_eq!(!origin.admissions.iter().any(Admission::has_queue), starts_all);
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use super::shared_reads::SharedReads;
 use super::{LARGE, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::purpose::Reader;
+use crate::context::purpose::Reader;
 use crate::{Answer, Done, Lookups};
 
 /// Asks for a key's slot, unless it has its answer. Returns false if there is nobody to ask now.
@@ -148,7 +148,8 @@ impl Origin {
             return;
         }
         if slot.is_lost() {
-            let why = if slot.is_awaited() { Unreadable::ForNow } else { Unreadable::Lost };
+            let shard = lookups.fingerprint(part, &ctx.map.settings).shard();
+            let why = if slot.is_awaited() { ctx.why_awaited(shard) } else { Unreadable::Lost };
             return self.unreadable(ctx, request, why);
         }
         if !lookups.reserve(part, slot.size()) {

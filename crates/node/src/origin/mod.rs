@@ -7,7 +7,6 @@ mod backlog;
 mod large_reads;
 mod lookup;
 mod orphans;
-mod ring;
 mod scan;
 mod shared_reads;
 mod shedding;
@@ -25,13 +24,13 @@ use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_format::write::Error;
 use hotshard_map::Space;
 use hotshard_reader::{Held, SHALLOW};
+use hotshard_wire::ring::Ring;
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Class, Pass, Quota};
 use self::backlog::{Backlog, FIRST_SLICE, Pause};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
-use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
@@ -39,7 +38,7 @@ use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
-use crate::pace::OVERLOAD;
+use crate::pace::Overload;
 use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
@@ -87,8 +86,9 @@ pub struct Origin {
     admissions: [Admission; 4],
     quota: Quota,
     shedding: Shedding,
-    /// Until then, a live store that has waited here for long is refused.
-    overloaded_until: Moment,
+    overload: Overload,
+    /// As of the last round.
+    is_saturated: bool,
     stalls: Stalls,
     /// No job's deadline comes before this.
     next_deadline: Moment,
@@ -153,6 +153,7 @@ impl Origin {
                 };
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
+            Job::ScanKeys { cursor, count } => (256, Work::Scan(Scanning::keys(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
         };
         self.admit(ctx, ticket, (weight, work), deadline, open);
@@ -168,8 +169,13 @@ impl Origin {
         open: bool,
     ) {
         let id = self.jobs.next_id();
-        let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
-        match open.then(admit).flatten() {
+        let line = &mut self.admissions[work.class()];
+        // It would be refused at its turn, with so many others that the lease could run out meanwhile.
+        let is_hopeless = self.is_saturated
+            && self.overload.is_on(ctx.now)
+            && work.class().fills_logs()
+            && line.has_long_queue();
+        match (open && !is_hopeless).then(|| line.admit(id, weight, ctx.now, deadline)).flatten() {
             Some(pass) => {
                 self.batches += usize::from(work.is_batch());
                 let running = Running { ticket, arrived: ctx.now, deadline, pass, work };
@@ -182,11 +188,8 @@ impl Origin {
                 );
             }
             None => {
-                if open
-                    && work.class() == Class::Stores
-                    && !self.admissions[Class::Stores].held_back
-                {
-                    self.overloaded_until = ctx.now + OVERLOAD.1;
+                if open && work.class().fills_logs() && !self.admissions[work.class()].held_back {
+                    self.overload.note(ctx.now);
                 }
                 self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
             }
@@ -240,10 +243,16 @@ impl Origin {
         // Shedding can last as long as a host is busy, so bulk writes yield only at their stewards,
         // where their patience bounds the wait.
         bulk.held_back = is_tight;
-        for (class, mut left) in Class::ALL.into_iter().zip(self.quota.next(behind, shared)) {
+        self.is_saturated = ctx.is_saturated();
+        // A steward works in bursts, and a round that meets one says nothing of whether it keeps up.
+        let behind = !std::mem::take(&mut ctx.has_caught_up) && behind;
+        let quota = if self.is_saturated { Quota::LEAST } else { self.quota.next(behind, shared) };
+        for (class, mut left) in Class::ALL.into_iter().zip(quota) {
+            let mut loaded = 0;
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
+                loaded = if loaded > 0 { loaded - 1 } else { self.prefetch_writes(ctx, class) };
                 let weight = self.start(ctx, id);
                 (left, started, any) =
                     (left.saturating_sub(weight), started + weight.min(FIRST_SLICE), true);
@@ -270,11 +279,20 @@ impl Origin {
         self.backlog.nudge();
     }
 
-    /// Returns the job's weight.
+    /// Returns the job's weight, unless it has ended at once. Refusals must not use up a round, or every write of a
+    /// long line would be too old by its turn.
     fn start(&mut self, ctx: &mut Context, id: u64) -> usize {
         let Some(running) = self.jobs.get_mut(id) else { return 0 };
         let weight = self.admissions[running.work.class()].start(&mut running.pass);
+        let is_write = matches!(running.work, Work::Write(_));
+        // A light write is held back with the lookups, and may have too little time left to outlast a failover.
+        let is_too_old = (self.is_saturated || self.overload.is_on(ctx.now))
+            && running.work.class() == Class::Light
+            && ctx.now - running.arrived > Overload::LONG_LINE;
         match &mut running.work {
+            Work::Write(_) if is_too_old => {
+                self.finish(id, |work| failed(ctx, work, Error::TryAgain));
+            }
             Work::Lookups(lookups) => {
                 if let Some(patience) =
                     ctx.peers.outworn_patience(running.deadline - running.arrived)
@@ -285,7 +303,7 @@ impl Origin {
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),
         }
-        weight
+        if is_write && !self.jobs.contains_key(id) { 0 } else { weight }
     }
 
     /// Asks for the open keys of a batch for the first time, or for a slice of them.
@@ -313,9 +331,10 @@ impl Origin {
     /// Sends one part of a job, or puts it off.
     fn send(&mut self, ctx: &mut Context, request: RequestId) {
         let Some(running) = self.jobs.get_mut(split(request).0) else { return };
-        if ctx.now < self.overloaded_until
-            && running.work.class() == Class::Stores
-            && ctx.now - running.arrived > OVERLOAD.0
+        if self.overload.is_on(ctx.now)
+            && running.work.class().fills_logs()
+            && !running.pass.is_aside()
+            && ctx.now - running.arrived > Overload::SHORT_LINE
         {
             return self.written(ctx, request, Err(Error::TryAgain));
         }
@@ -414,6 +433,10 @@ impl Origin {
             }
             Message::Written(_, outcome) => self.written(ctx, request, Ok(outcome.into_owned())),
             Message::Failed(_, error) => self.written(ctx, request, Err(error)),
+            Message::Shed(_) => {
+                self.overload.note(ctx.now);
+                self.written(ctx, request, Err(Error::TryAgain));
+            }
             Message::Page { whole, keys, slots, next, .. } => {
                 self.page(ctx, request, scan::Reply { whole, keys, slots: &slots, next });
             }

@@ -22,6 +22,8 @@ const CALM: Duration = Duration::from_millis(100);
 /// One step leaves at least this much of the window, and never less than a few batches.
 const LEAST_KEPT: f64 = 0.75;
 const LEAST_WINDOW: usize = 64;
+/// So many lookups are less work than the least target, for all who serve them together. Refusing them relieves nobody.
+const HARMLESS: usize = 256;
 /// Writes can wait out a stall, so they are refused only once the window has held the queues short for
 /// this long without falling to its least. That shows that this node's own load is what fills them.
 const LASTING: Duration = Duration::from_millis(250);
@@ -74,7 +76,7 @@ impl Shedding {
             limit.bypassed = limit.bypassed.max(under_way);
             return true;
         }
-        let takes = under_way < limit.window;
+        let takes = under_way < limit.window.max(HARMLESS);
         limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
             // A pause of this whole process proves nothing.
@@ -106,7 +108,10 @@ impl Shedding {
         if now - self.stepped < target {
             return;
         }
-        self.stepped = now;
+        // A pause of this whole process does not count towards the queues' persistence.
+        if now - std::mem::replace(&mut self.stepped, now) >= CALM {
+            self.too_long_since = None;
+        }
         let queueing = queueing();
         let before = std::mem::replace(&mut self.queueing, queueing);
         let bypassed = self.limit.as_mut().map_or(0, |limit| std::mem::take(&mut limit.bypassed));
@@ -117,8 +122,8 @@ impl Shedding {
                 limit.window = limit.window.max(bypassed);
                 limit.window += limit.window / 16;
             }
-        } else if self.is_on() && queueing < before {
-            // The queues are draining, so the last step was enough.
+        } else if queueing < before || queueing == before && !self.is_on() {
+            // The queues are draining, after the last step or after a stall.
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
             let first = Limit {
                 window: under_way,
@@ -190,6 +195,18 @@ mod tests {
     }
 
     #[test]
+    fn the_wake_of_a_pause_turns_nothing_away() {
+        let mut shedding = Shedding::default();
+        // The average of the round trips takes a while to forget the one that spans the pause.
+        for millis in (1..100).chain(250..400) {
+            let now = Moment::default() + Duration::from_millis(millis);
+            assert!(shedding.takes_batch(Duration::from_millis(2), 300, now));
+            let queueing = if millis < 100 { millis / 95 * 3000 } else { (400 - millis) / 2 * 100 };
+            shedding.watch(|| Duration::from_micros(queueing), 300, now);
+        }
+    }
+
+    #[test]
     fn a_host_that_stalls_again_and_again_costs_no_write() {
         let mut shedding = Shedding::default();
         for millis in 1..2000 {
@@ -200,6 +217,16 @@ mod tests {
             assert!(shedding.takes_write(500));
         }
         assert!(shedding.is_on());
+    }
+
+    #[test]
+    fn a_node_with_few_lookups_refuses_none_however_long_the_queues() {
+        let mut shedding = Shedding::default();
+        for millis in 1..500 {
+            let now = Moment::default() + Duration::from_millis(millis);
+            assert!(shedding.takes_batch(TIME, 10 * BATCH, now));
+            shedding.watch(|| Duration::from_millis(millis), 10 * BATCH, now);
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ use hotshard_format::write::Error;
 use rustc_hash::FxHashMap;
 
 use super::{LARGE, Origin, Work, failed};
+use crate::channel::peers::FOREBODING;
 use crate::channel::session::CONFIRM;
 use crate::context::Context;
 
@@ -43,7 +44,9 @@ impl Origin {
         if self.jobs.is_empty() || ctx.now < self.stalls.searched + self.search_gap() {
             return;
         }
-        let is_silent = |id: &Incarnation| ctx.peers.is_silent(*id, ctx.now, SILENT);
+        // In saturation some steward is always late, and searching would take the time that is lacking.
+        let span = if self.is_saturated { FOREBODING } else { SILENT };
+        let is_silent = |id: &Incarnation| ctx.peers.is_silent(*id, ctx.now, span);
         let members = ctx.map.members.keys().copied().filter(is_silent);
         let evicted = ctx.map.recoveries.iter().filter(|(_, row)| !row.done).map(|(id, _)| *id);
         let silent = Vec::from_iter(members.chain(evicted));

@@ -16,7 +16,7 @@ use hotshard_wire::verb::Verb;
 use super::Changes;
 use super::survivors::Survivors;
 use crate::context::Context;
-use crate::purpose::{Purpose, Step};
+use crate::context::purpose::{Purpose, Step};
 
 /// A copy of up to this many bytes is read back for its replay, which checks it and holds nobody up.
 const SHORT: u64 = 128 << 10;

@@ -2,6 +2,7 @@
 //! into the tables. The tail is copied if the pool can spare the room, and else stays in place. Every
 //! step may be repeated, by this node or the next.
 
+pub mod advance;
 mod changes;
 mod copy;
 mod in_place;
@@ -22,9 +23,14 @@ use self::owed::Payer;
 use self::read::Reading;
 use self::replay::Replaying;
 use self::survivors::Survivors;
+use crate::channel::peers::FOREBODING;
 use crate::context::Context;
+use crate::context::purpose::Step;
 use crate::pace::Every;
-use crate::purpose::Step;
+
+/// The most logs that are read while their writers' leases run out. A node to which more stewards are silent is
+/// likely to be cut off itself.
+const MOST_FORESEEN: usize = 2;
 
 enum Stage {
     Reading(Reading),
@@ -42,6 +48,8 @@ struct Task {
 #[derive(Default)]
 pub struct Recoverer {
     tasks: BTreeMap<Incarnation, Task>,
+    /// For silent stewards that this node would probably be given.
+    foreseen: BTreeMap<Incarnation, Reading>,
     payer: Payer,
 }
 
@@ -50,8 +58,24 @@ impl Recoverer {
         !self.tasks.is_empty()
     }
 
+    /// Looks for silent stewards. The map gives a recovery to the oldest of the others, as a rule.
+    pub fn foresee(&mut self, ctx: &Context) {
+        let is_silent = |id: &Incarnation| ctx.peers.is_silent(*id, ctx.now, FOREBODING);
+        self.foreseen.retain(|id, _| {
+            is_silent(id) || ctx.map.recoveries.get(id).is_some_and(|row| row.tail.is_none())
+        });
+        for silent in ctx.peers.stewards().filter(is_silent) {
+            if ctx.peers.stewards().filter(|id| !is_silent(id)).min() == Some(ctx.me)
+                && self.foreseen.len() < MOST_FORESEEN
+            {
+                self.foreseen.entry(silent).or_default();
+            }
+        }
+    }
+
     pub fn poll(&mut self, ctx: &mut Context) {
         self.payer.poll(ctx);
+        self.foreseen.iter_mut().for_each(|(&silent, reading)| reading.read_ahead(ctx, silent));
         let is_own = |row: &Recovery| !row.done && row.recoverer == Some(ctx.me);
         let own: Vec<_> = ctx
             .map
@@ -62,8 +86,10 @@ impl Recoverer {
             .collect();
         self.tasks.retain(|evicted, _| own.iter().any(|(id, _)| id == evicted));
         for (evicted, row) in own {
-            let begin =
-                || Task { stage: Stage::Reading(Reading::default()), repeat: Every::default() };
+            let begin = || Task {
+                stage: Stage::Reading(self.foreseen.remove(&evicted).unwrap_or_default()),
+                repeat: Every::default(),
+            };
             self.tasks.entry(evicted).or_insert_with(begin).poll(ctx, evicted, &row);
         }
     }

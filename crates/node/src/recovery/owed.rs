@@ -10,9 +10,9 @@ use hotshard_map::{Bytes, Proposal, SegmentState};
 use hotshard_wire::verb::Verb;
 
 use crate::context::Context;
-use crate::log_reader::Reply;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
 use crate::pace::Every;
-use crate::purpose::Purpose;
 
 /// How often long writes and proposals are tried again.
 pub const REPEAT: Duration = Duration::from_millis(200);

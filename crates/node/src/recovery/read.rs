@@ -12,9 +12,9 @@ use hotshard_map::{Mark, Recovery, SegmentState};
 use super::survivors::{Hole, Scan, Survivors};
 use crate::channel::pool::word_at;
 use crate::context::Context;
+use crate::context::purpose::{Purpose, Step};
+use crate::fencing::sweep::raise_fence;
 use crate::log_reader::{Found, LogReader};
-use crate::purpose::{Purpose, Step};
-use crate::sweep::raise_fence;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fence {
@@ -38,9 +38,19 @@ pub struct Reading {
     /// Silent servers that may have what is damaged elsewhere. All is read again when one of them
     /// answers, or leaves the map.
     awaited: Vec<ServerId>,
+    /// Readers from before the eviction.
+    ahead: Vec<LogReader>,
 }
 
 impl Reading {
+    /// Fetches the log of a member that is likely to be evicted. Nothing is fenced or concluded.
+    pub fn read_ahead(&mut self, ctx: &mut Context, member: Incarnation) {
+        if self.ahead.is_empty() {
+            self.ahead = readers(ctx, member);
+        }
+        self.ahead.iter_mut().for_each(|reader| _ = reader.read_ahead(ctx));
+    }
+
     /// Goes on, and returns what the log holds once that is known.
     pub fn poll(
         &mut self,
@@ -93,16 +103,12 @@ impl Reading {
     }
 
     fn begin(&mut self, ctx: &Context, evicted: Incarnation) {
-        // The reads are spread over the servers, since a slow link makes them the longest step.
-        let mut reads = BTreeMap::<ServerId, usize>::new();
-        for (segment, row) in ctx.map.all_segments() {
-            if row.state == SegmentState::Open(evicted) {
-                let start = Address { segment, born: row.born, offset: 0 };
-                let rank = |server| (ctx.pool.rank(server), reads.get(&server).copied());
-                let reader = LogReader::new(&ctx.map, start, rank).untrimmed();
-                reader.servers().take(1).for_each(|first| *reads.entry(first).or_default() += 1);
-                self.scans.push((reader, Progress::Reading, Scan::new(start)));
-            }
+        let mut ahead = std::mem::take(&mut self.ahead);
+        for fresh in readers(ctx, evicted) {
+            let start = fresh.place();
+            let early = ahead.extract_if(.., |it| it.place() == start);
+            let reader = early.fold(fresh, LogReader::with_batches_of);
+            self.scans.push((reader, Progress::Reading, Scan::new(start)));
         }
     }
 
@@ -131,6 +137,19 @@ impl Reading {
         };
         self.fences.insert(server, fence);
     }
+}
+
+/// One for each open segment. They are spread over the servers, since a slow link makes reading the longest step.
+fn readers(ctx: &Context, writer: Incarnation) -> Vec<LogReader> {
+    let mut reads = BTreeMap::<ServerId, usize>::new();
+    let open = ctx.map.all_segments().filter(|(_, row)| row.state == SegmentState::Open(writer));
+    Vec::from_iter(open.map(|(segment, row)| {
+        let start = Address { segment, born: row.born, offset: 0 };
+        let rank = |server| (ctx.pool.rank(server), reads.get(&server).copied());
+        let reader = LogReader::new(&ctx.map, start, rank).untrimmed();
+        reader.servers().take(1).for_each(|first| *reads.entry(first).or_default() += 1);
+        reader
+    }))
 }
 
 /// Notes the next thing that a segment holds, unless the reader must wait for it.

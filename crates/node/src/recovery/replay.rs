@@ -5,9 +5,10 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::{Proposal, Recovery};
 
 use super::Changes;
-use crate::advance::{Advance, Advancing};
 use crate::context::Context;
-use crate::purpose::{Purpose, Step};
+use crate::context::purpose::{Purpose, Step};
+use crate::context::tokens::Advance;
+use crate::recovery::advance::Advancing;
 
 pub struct Replaying {
     changes: Changes,

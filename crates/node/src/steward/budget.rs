@@ -38,11 +38,14 @@ impl Budget {
         // A tenth is kept free, for tables that arrive between reviews.
         let values = left.saturating_sub(all / 10 + planned.max(used.index) + used.ids);
         // The less the inventory has, the more often the index is walked. Its least part comes out of that tenth.
-        let (least, inventory) = (all / 32, all / 32 + values / 2);
+        let (least, inventory) = (all / 32, all / 32 + values * 3 / 4);
         let values = values.saturating_sub(used.inventory.saturating_sub(least));
         // Ids come before values, since a write is refused for want of room for them.
         let ids = left.saturating_sub(kept).min(all / 2);
-        Self { used, ids, inventory, cache: values / 3, copies: values - values / 3 }
+        // Beside a full index, the copies' empty places would take all their share. So they get part of that tenth too.
+        let taken = planned.max(used.index) + used.ids + used.inventory.max(least) + values;
+        let copies = values - values / 3 + left.saturating_sub(taken).min(least);
+        Self { used, ids, inventory, cache: values / 3, copies }
     }
 
     pub fn cache_room(&self) -> u64 {
@@ -52,5 +55,24 @@ impl Budget {
     /// Whether the value cache is about full, with `room` left since the review.
     pub fn is_cache_pressed(&self, room: u64) -> bool {
         room < self.cache / 16 || self.used.cache > self.cache
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_reader::{Reader, Route};
+
+    use super::*;
+
+    #[test]
+    fn copies_have_room_beside_a_full_index_but_none_past_the_budget() {
+        let all = 64 << 20;
+        let copies = |index, ids| {
+            let used = Usage { index, ids, inventory: all / 32, ..Usage::default() };
+            Budget::divide(all, (index, index), used).copies
+        };
+        let places = Reader::new(Route::Auto, all).copies().bytes();
+        assert!(copies(all / 8 * 7, 0) > places + all / 50);
+        assert_eq!([copies(all / 8 * 7, all / 32 * 3), copies(all, 0)], [0, 0]);
     }
 }

@@ -9,17 +9,18 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_map::{Advice, SegmentState};
 
+use super::Steward;
 use super::read::scan;
-use super::shard::fetch::{Fetch, Fetched};
+use super::shard::fetch::Fetched;
 use super::shard::{STRIDE, ShardState, rebuild};
 use super::write::key_queue::Wait;
 use super::write::work::Fresh;
-use super::{Asker, FreshRun, QueueId, Steward, Swap, Waiter};
-use crate::advance::Advance;
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::proof::Held;
+use crate::context::asker::{Asker, Waiter};
+use crate::context::proof::Held;
+use crate::context::tokens::{Advance, Bundle, Fetch, FreshRun, QueueId, Swap};
 
 /// From peers.
 impl Steward {
@@ -78,6 +79,10 @@ impl Steward {
         self.writes.inbox.may_next_write()
     }
 
+    pub fn told_of_load(&mut self, ctx: &Context, keys: u64) {
+        self.rebuilder.forecast.hear(keys, ctx.now);
+    }
+
     /// The previous steward has seen this epoch.
     pub fn released(&mut self, id: ShardId, epoch: Epoch) {
         self.reshaper.released(&mut self.shards, id, epoch);
@@ -128,7 +133,8 @@ impl Steward {
     /// Follows one shard's row in the map.
     pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
         let mut was_here = self.shards.get(id).is_some();
-        if self.reshaper.follow(ctx, &mut self.shards, &mut self.bequests, id) {
+        let kept = (&mut self.bequests, &mut self.writes.ids.moved);
+        if self.reshaper.follow(ctx, &mut self.shards, kept, id) {
             self.writes.queues.forget(id);
             self.log.abandon(ctx, id);
             ctx.cutoff.lose(id);
@@ -323,7 +329,7 @@ impl Steward {
     }
 
     /// Takes in what a bundle of swaps found.
-    pub fn swapped(&mut self, ctx: &mut Context, swaps: &[Swap], found: Option<&[u8]>) {
+    pub fn swapped(&mut self, ctx: &mut Context, swaps: Bundle, found: (ServerId, Option<&[u8]>)) {
         self.write_back.swapped(ctx, &mut self.log, swaps, found);
         self.publish(ctx);
     }

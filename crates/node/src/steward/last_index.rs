@@ -33,6 +33,7 @@ impl Steward {
         let is_out_of_reach = |id| ctx.pool.silent(ctx.now).contains(id);
         let has_pool = || ctx.map.servers.iter().any(|(id, row)| row.up && !is_out_of_reach(id));
         self.bequests.shards().any(|id| may_have_records(ctx, lacks_table(ctx, id)) || has_pool())
+            || self.writes.ids.moved.bytes() > 0
     }
 
     fn lacks_log(&self, ctx: &Context) -> bool {

@@ -3,11 +3,11 @@
 //! [`Steward`] has no logic of its own. It holds the parts, polls them in order, and in `inputs.rs`
 //! gives each message and result to the part that it is for.
 
-mod asker;
 mod budget;
 mod inputs;
 mod last_index;
 mod log;
+mod owned_record;
 mod read;
 mod shard;
 mod spare;
@@ -21,17 +21,13 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::Report;
 
-pub use self::asker::{Asker, Waiter};
 use self::budget::{Budget, Usage};
 use self::log::Log;
-pub use self::log::write_back::Swap;
 use self::log::write_back::WriteBack;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
 use self::shard::bequests::Bequests;
 use self::shard::custody::review_bequests;
-pub use self::shard::fetch::Fetch;
-pub use self::shard::fresh::FreshRun;
 use self::shard::load::Loader;
 use self::shard::rebuild::Rebuilder;
 use self::shard::renew::Renewer;
@@ -42,7 +38,6 @@ use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
 use self::upkeep::passed::Clearance;
 use self::upkeep::reap::Reaper;
-pub use self::write::queue_table::QueueId;
 use self::write::{Parts, Writes};
 use crate::channel::read_leases::Grantable;
 use crate::context::Context;
@@ -182,10 +177,18 @@ impl Steward {
         self.writes.inbox.proof_due(ctx)
     }
 
+    /// Whether a cycle has begun whose replies are yet to come.
+    pub fn is_in_cycle(&self, ctx: &Context) -> bool {
+        let inbox = &self.writes.inbox;
+        !inbox.is_empty() && self.proof_due(ctx) <= ctx.now
+            || inbox.closes_by.is_some()
+            || self.log.owes_replies()
+    }
+
     /// When it needs a poll for the sake of writes that have theirs.
     pub fn cycle_due(&self, ctx: &Context) -> Moment {
         let Writes { inbox, queues, .. } = &self.writes;
-        if let Some(by) = inbox.closes_by {
+        if let Some(by) = inbox.closes_by.filter(|_| !inbox.is_mid_cycle()) {
             if queues.is_reading() { by } else { ctx.now }
         } else if !inbox.has_proven() && !queues.has_ready() {
             Moment::NEVER
@@ -210,14 +213,18 @@ impl Steward {
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);
         let (writes, mut parts) = self.writing();
+        ctx.has_caught_up |= !writes.is_behind();
         writes.serve(ctx, &mut parts);
     }
 
     /// Does the background work, begins a cycle if one is due, and appends.
     pub fn poll(&mut self, ctx: &mut Context) {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
-        self.cleaner.poll(ctx, (&mut self.shards, &mut self.log, &mut self.writes));
-        self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
+        // Their reads would take frames of their own after each slice.
+        if !self.writes.inbox.is_mid_cycle() || self.is_behind() {
+            self.cleaner.poll(ctx, (&mut self.shards, &mut self.log, &mut self.writes));
+            self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
+        }
         let expiring = (&self.shards, &self.writes.timers, &self.reaper);
         self.clearance.poll(ctx, expiring, self.log.finished);
         self.writes.release_bulk(ctx, &self.spare, &self.log);
@@ -225,7 +232,9 @@ impl Steward {
         let due = self.writes.inbox.cycle_due(ctx);
         if due <= ctx.now {
             self.serve(ctx);
-            self.writes.inbox.closes_by.get_or_insert(ctx.now + ctx.gathering / 2);
+            if !self.writes.inbox.is_mid_cycle() || self.is_behind() {
+                self.writes.inbox.closes_by.get_or_insert(ctx.now + ctx.gathering / 2);
+            }
             if !self.is_behind() {
                 self.writes.inbox.emptied = ctx.now;
             }
@@ -234,14 +243,16 @@ impl Steward {
         }
         let Writes { inbox, queues, .. } = &mut self.writes;
         if inbox.closes_by.take_if(|by| *by <= ctx.now || !queues.is_reading()).is_some() {
-            self.log.close(ctx);
+            self.log.end_cycle(ctx);
         }
+        self.write_back.follow_commits(ctx, &mut self.log);
         self.log.append(ctx);
         self.log.poll(ctx, self.shards.ids.len());
         self.review(ctx);
         self.loader.poll(ctx, &mut self.shards, &mut self.writes.queues);
         self.renewer.poll(ctx, &mut self.shards);
-        self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, &mut self.reshaper);
+        let freezing = (&mut self.reshaper, &mut self.writes.queues);
+        self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, freezing);
         self.reshaper.poll(ctx, &mut self.shards, &self.log);
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
@@ -275,24 +286,25 @@ impl Steward {
             return;
         }
         let kept = self.loader.begin_review(ctx, &mut self.shards);
-        self.rebuilder.begin_review();
+        self.rebuilder.begin_review(ctx, &self.shards, &self.spare);
         self.renewer.begin_review();
         let (index, timers) = (self.bequests.bytes(), self.writes.timers.bytes());
-        let inventory = self.log.inventory.bytes();
+        self.writes.ids.moved.sweep(ctx.now);
+        let (ids, inventory) = (self.writes.ids.moved.bytes(), self.log.inventory.bytes());
         let (mut planned, mut used) =
-            (kept + index, Usage { index, timers, inventory, ..Usage::default() });
+            (kept + index, Usage { index, timers, ids, inventory, ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
             self.loader.review(ctx, shard, self.log.finished);
             self.renewer.review(ctx, shard, &mut self.writes.queues);
             used.add(shard);
         });
-        self.rebuilder.end_review(ctx.now);
+        self.rebuilder.end_review(ctx, self.spare.has_lookups());
         self.loader.end_review(&self.shards);
         review_bequests(ctx, &mut self.shards);
         self.bequests.review(ctx);
         self.budget = Budget::divide(ctx.config.memory_budget, (kept, planned), used);
-        self.log.inventory.fit(self.budget.inventory);
+        self.log.inventory.fit(self.budget.inventory, ctx.map.settings.segment_bytes);
         self.writes.ids.set_limit(self.budget.ids, used.ids);
         self.reads.set_room(self.budget.cache_room());
     }
@@ -316,6 +328,7 @@ impl Steward {
                 if !shard.is_restoring() {
                     shard.cache.evict(ctx, shard.id, pressed);
                 }
+                shard.shrink();
                 shard.histories.sweep(ctx, &self.writes.ids);
             }
         }

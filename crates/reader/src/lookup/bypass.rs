@@ -8,12 +8,14 @@ use hotshard_format::ids::{MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::CELL_BYTES;
+use hotshard_map::Shard;
 use rustc_hash::FxHashMap;
 
 use super::{Lookup, Means};
 use crate::Host;
+use crate::atlas::Atlas;
 use crate::batch::{Batch, Claim, Key};
-use crate::parcels::Want;
+use crate::parcels::{NOWHERE, Step};
 
 /// The most slots that are remembered. One that is forgotten takes two more round trips again.
 const REMEMBERED: usize = 4096;
@@ -25,26 +27,32 @@ impl Means {
     /// Calls the stewards whose watermarks a batch lacks, and begins the keys of silent ones anew. Says whether
     /// a call has yet to show which a steward is.
     #[cold]
-    pub fn doubt_stewards(&mut self, host: &impl Host, batch: &mut Batch, place: u32) -> bool {
+    pub fn doubt_stewards(
+        &mut self,
+        host: &impl Host,
+        atlas: &Atlas,
+        batch: &mut Batch,
+        place: u32,
+    ) -> bool {
         let (map, mut is_calling) = (host.map(), false);
         let (is_first, called) = (batch.called.is_none(), *batch.called.get_or_insert(host.now()));
         for part in 0..batch.claims.len() {
             let (Some(lookups), claim) = (&mut batch.lookups, &mut batch.claims[part]) else {
                 break;
             };
-            let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
-            let is_settled = self.circles.watermarks.settles(shard, claim.version);
+            let of = lookups.fingerprint(part, &map.settings);
+            let is_settled = self.circles.settles(atlas.row(of), claim.version);
             if is_settled || claim.is_repeated || lookups.is_open(part) {
                 continue;
             }
-            let steward = shard.placement.steward;
+            let steward = atlas.row(of).steward;
             match host.seat_of(steward).map_or(Some(true), |_| self.parcels.is_overdue(steward)) {
                 Some(true) => {
                     lookups.take_back(part);
-                    *claim =
-                        Claim { has_copy: claim.has_copy, is_repeated: true, ..Claim::default() };
-                    let key = Key { batch: place, part: part as u16 };
-                    Lookup::new(host, self, batch, key).and_then(|mut it| it.read_home());
+                    *claim = Claim::default();
+                    claim.is_repeated = true;
+                    let key = Key::new(of, place, part).with_way(self.copies.find(of));
+                    Lookup::new(host, atlas, self, batch, key).and_then(|mut it| it.read_home());
                 }
                 None if is_first => {
                     self.parcels.call(steward);
@@ -58,14 +66,16 @@ impl Means {
     }
 }
 
-impl<H: Host> Lookup<'_, H> {
-    /// Goes on with a slot that no watermark is known to settle.
-    pub(super) fn unsettled(&mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
-        if !self.means.routes.is_silent(self.host, self.shard.placement.steward) {
-            return self.found(slot);
-        }
-        let known = self.means.bypassed.get(&(self.of.shard(), position));
-        if known == Some(&(slot.version(), self.shard.retabled)) || !upheld(Rule::BypassInBoth) {
+impl<'a, H: Host> Lookup<'a, H> {
+    fn shard(&self) -> &'a Shard {
+        &self.host.map().shards[self.key.of.shard().index()]
+    }
+
+    /// Goes on with a silent steward's slot that no watermark is known to settle.
+    #[cold]
+    pub(super) fn bypass(mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
+        let known = self.means.bypassed.get(&(self.key.of.shard(), position));
+        if known == Some(&(slot.version(), self.shard().retabled)) || !upheld(Rule::BypassInBoth) {
             self.own_claim().version = 0;
             return self.found(slot);
         }
@@ -75,15 +85,15 @@ impl<H: Host> Lookup<'_, H> {
     /// Reads the cell in the table that is not on this server, and then changes the word there.
     #[cold]
     fn compare(&mut self, server: ServerId, position: u32, is_second: bool) -> Option<()> {
-        let (shard, globals) = (self.shard, &self.host.map().globals);
+        let (shard, globals) = (self.shard(), &self.host.map().globals);
         (shard.retabled <= globals.floor && shard.handed_over <= globals.settled).then_some(())?;
         let other = match shard.tables.replicas[..] {
             [this, other] | [other, this] if this.server == server => other,
             _ => return None,
         };
-        self.means.parcels.choose([other].iter(), 0)?;
+        self.means.parcels.choose([other, NOWHERE], 0)?;
         let cell = (other.offset + u64::from(position) * CELL_BYTES as u64, CELL_BYTES as u32);
-        self.means.parcels.read(other.server, [cell], Want::Other(self.key, position, is_second));
+        self.means.parcels.read(other.server, [cell], self.key, Step::Other(position, is_second));
         self.means.parcels.bypass(other.server, shard.placement.steward);
         self.batch.reads += 1;
         Some(())
@@ -92,14 +102,14 @@ impl<H: Host> Lookup<'_, H> {
     /// The `second` such read follows one of the other table, whose version the claim has.
     #[cold]
     pub fn compared(
-        &mut self,
+        mut self,
         server: ServerId,
         (position, is_second): (u32, bool),
         bytes: &[u8],
     ) -> Option<()> {
-        let slot = self.checks()?.slot(position, bytes.first_chunk()?)?;
-        let is_own = slot.tag() == self.of.tag() && slot.is_visible();
-        (is_own && self.shard.is_same_since(self.batch.asked)).then_some(())?;
+        let slot = self.row.checks.slot(position, bytes.first_chunk()?)?;
+        let is_own = slot.tag() == self.key.of.tag() && slot.is_visible();
+        (is_own && self.shard().is_same_since(self.batch.asked)).then_some(())?;
         let other = std::mem::take(&mut self.own_claim().version);
         if self.claim(Some((server, slot.version()))) {
             return self.found(slot);
@@ -112,7 +122,7 @@ impl<H: Host> Lookup<'_, H> {
         }
         self.means
             .bypassed
-            .insert((self.of.shard(), position), (slot.version(), self.shard.retabled));
+            .insert((self.key.of.shard(), position), (slot.version(), self.shard().retabled));
         self.own_claim().version = 0;
         self.found(slot)
     }

@@ -7,7 +7,7 @@ use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::location::Location;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::UnixMillis;
+use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_reader::{Lookups, Route};
 use hotshard_wire::region;
 
@@ -56,10 +56,81 @@ fn a_hit_takes_two_round_trips_and_two_reads_and_a_miss_one_read_more() {
 }
 
 #[test]
-fn a_key_outside_its_home_takes_a_third_round_trip() {
+fn keys_outside_their_homes_take_a_third_round_trip_only_until_their_table_is_swept() {
+    [true, false].into_iter().for_each(sweep);
+}
+
+fn sweep(by_owner: bool) {
     let mut pool = pool(START);
-    pool.put("c", record("c"), Pool::places("c")[1] + 7, START);
+    pool.has_index = by_owner;
+    for (key, cell) in [("c", 7), ("d", 6), ("e", 5), ("f", 4)] {
+        pool.put(key, record(key), Pool::places(key)[1] + cell, START);
+    }
     assert_eq!(calmly(&mut pool, &["c"]), (vec!["value"], 3));
+    calmly(&mut pool, &["a"; 128]);
+    if !by_owner {
+        assert_eq!(calmly(&mut pool, &["f"]), (vec!["value"], 3));
+        calmly(&mut pool, &["a"; 128]);
+    }
+    assert_eq!(calmly(&mut pool, &["d", "b"]), (vec!["value"; 2], 2));
+    assert_eq!(pool.verbs, 4 + 2 + CIRCLE_VERBS);
+    pool.set_slot(Pool::places("e")[1] + 5, Slot::UNUSED.with_version(START + 1));
+    assert_eq!(calmly(&mut pool, &["e"]).0, ["open"]);
+    pool.post(START + 1);
+    assert_eq!(calmly(&mut pool, &["e"]), (vec!["absent"], 2));
+    pool.put("e", record("e"), Pool::places("e")[0] + 5, START + 1);
+    assert_eq!(calmly(&mut pool, &["e"]), (vec!["value"], 2));
+}
+
+#[test]
+fn a_hot_key_that_its_owner_cannot_locate_is_read_from_a_table_for_a_while() {
+    let mut pool = pool_by(Route::Owner, START);
+    pool.location = Some(Location::Unknown);
+    assert_eq!([(); 4].map(|_| calmly(&mut pool, &["a"]).1), [3, 3, 2, 2]);
+    pool.now.0 += 1_000_000_000;
+    assert_eq!(calmly(&mut pool, &["a"]).1, 3);
+}
+
+#[test]
+fn owners_are_asked_only_while_the_servers_are_late_in_most_rounds() {
+    let mut pool = pool(START);
+    pool.location = Some(Location::At(pool.slot_at(Pool::places("a")[0])));
+    let mut asking = |late_in_hundred| {
+        let asks = |nth: &u32| {
+            pool.pace.are_servers_late = nth % 100 < late_in_hundred || nth.is_multiple_of(4);
+            calmly(&mut pool, &["a"; 100]);
+            pool.fingerprints > 0
+        };
+        (0..300).filter(asks).count()
+    };
+    assert_eq!(asking(10), 0);
+    assert!(asking(100) > 250 && asking(0) < 50);
+}
+
+#[test]
+fn owners_are_asked_although_the_wait_for_full_servers_makes_rounds_late() {
+    let mut pool = pool(START);
+    pool.location = Some(Location::At(pool.slot_at(Pool::places("a")[0])));
+    (pool.pace.are_servers_late, pool.pace.is_late) = (true, true);
+    (0..100).for_each(|_| _ = calmly(&mut pool, &["a"; 100]));
+    assert!(pool.fingerprints > 0);
+}
+
+#[test]
+fn a_copy_that_a_table_confirms_counts_towards_its_shards_heat() {
+    let mut pool = pool(START);
+    (0..31).for_each(|_| _ = calmly(&mut pool, &["a"; 100]));
+    assert_eq!(pool.reader.unwrap().heat.drain().map(|it| it.1).sum::<u32>(), 3100);
+}
+
+#[test]
+fn an_open_key_counts_towards_its_shards_heat_only_if_its_steward_will_not_see_it() {
+    let mut pool = pool(START);
+    let heat = |pool: &mut Pool| pool.reader.as_mut().unwrap().heat.drain().next().map(|it| it.1);
+    pool.set_slot(Pool::places("c")[0] + 5, Slot::UNUSED.with_version(START + 1));
+    assert_eq!((calmly(&mut pool, &["c"]).0, heat(&mut pool)), (vec!["open"], None));
+    pool.silent = Some(ServerId(2));
+    assert_eq!((calmly(&mut pool, &["a"]), heat(&mut pool)), ((vec!["open"], 20), Some(1)));
 }
 
 #[test]
@@ -196,7 +267,7 @@ fn a_table_answers_for_an_owner_that_is_silent_or_does_not_know() {
     pool.location = None;
     assert_eq!(
         [(); 2].map(|_| calmly(&mut pool, &["b"])),
-        [(vec!["value"], 10), (vec!["value"], 2)]
+        [(vec!["value"], 4), (vec!["value"], 2)]
     );
 }
 
@@ -220,6 +291,37 @@ fn an_unusual_key_costs_only_itself() {
         let mut pool = pool(START);
         spoil(&mut pool, Pool::places("a")[0]);
         assert_eq!(calmly(&mut pool, &["a", "b"]), (vec!["open", "value"], 2), "case {nth}");
+    }
+}
+
+#[test]
+fn a_link_with_no_room_is_asked_for_no_large_record() {
+    let mut pool = pool(START);
+    pool.put("a", Record { value: &[0; 5000], ..record("a") }, Pool::places("a")[0], START);
+    for (room, is_open) in [(0, true), (1000, false)] {
+        pool.room = room;
+        let (lookups, _) = pool.look_up(&["a", "b"], |_, _| {});
+        assert_eq!([0, 1].map(|part| lookups.is_open(part)), [is_open, false]);
+    }
+}
+
+#[test]
+fn a_reader_that_is_held_back_begins_no_key_but_ends_those_begun() {
+    let mut pool = pool(START);
+    let mut reader = pool.reader.take().unwrap();
+    for (ticket, key) in [(1, "a"), (2, "b")] {
+        let mut lookups = Lookups::new();
+        lookups.push(key.as_bytes()).unwrap();
+        assert!(reader.submit(ticket, lookups, [pool.now, Moment::NEVER]).is_none());
+        pool.round_trip(&mut reader);
+        reader.hold_back(true);
+    }
+    for ticket in [1, 2] {
+        (0..3).for_each(|_| pool.round_trip(&mut reader));
+        assert!(!reader.wants_round());
+        let finished = reader.finished.drain(..).map(|it| (it.ticket, it.lookups.unanswered()));
+        assert_eq!(Vec::from_iter(finished), [(ticket, 0)]);
+        reader.hold_back(false);
     }
 }
 

@@ -10,6 +10,7 @@ use hotshard_format::ids::{
 };
 use hotshard_format::lease::Lease;
 use hotshard_format::location::Location;
+use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::{BUCKET_CELLS, CELL_BYTES, Checks, Geometry};
@@ -39,6 +40,7 @@ pub struct Pool {
     /// It answers nothing, and the host does not know.
     pub silent: Option<ServerId>,
     pub missed: Duration,
+    pub room: usize,
     /// What the owner says of every key, if it answers.
     pub location: Option<Location>,
     /// What the last batch has asked for.
@@ -46,7 +48,9 @@ pub struct Pool {
     pub bytes: u32,
     pub fingerprints: usize,
     pub reader: Option<Reader>,
-    asked: Vec<(ParcelId, usize)>,
+    pub has_index: bool,
+    pub pace: Pace,
+    replies: Vec<(ParcelId, Vec<u8>)>,
     memories: [Vec<u8>; 4],
     checksums: Checksums,
     written: u32,
@@ -56,8 +60,8 @@ pub struct Pool {
 impl Pool {
     pub fn new(route: Route) -> Self {
         let mut reader = Reader::new(route, 1 << 20);
-        reader.copies_mut().age(Moment(0), 1 << 20);
-        let (missed, location, bytes, fingerprints, asked) = Default::default();
+        reader.age(Moment(0), 1 << 20);
+        let (missed, location, bytes, fingerprints, replies, has_index, pace) = Default::default();
         let mut map = Map { version: MapVersion(5), ..Map::default() };
         (map.settings.shards, map.settings.segment_bytes) = (1, 1 << 20);
         for id in 0..4 {
@@ -94,11 +98,14 @@ impl Pool {
         let is_leased = true;
         let mut pool = Self {
             reader: Some(reader),
+            room: usize::MAX,
             missed,
             location,
             bytes,
             fingerprints,
-            asked,
+            replies,
+            has_index,
+            pace,
             map,
             now,
             wall,
@@ -164,7 +171,8 @@ impl Pool {
 
     /// One round and its results, which take a millisecond.
     pub fn round_trip(&mut self, reader: &mut Reader) {
-        reader.round(self, Pace::default());
+        reader.follow(&self.map, &[ShardId(0)]);
+        reader.round(self, self.pace);
         self.now.0 += MILLI;
         let away = [self.stuck, self.silent];
         for (server, reads, id) in
@@ -175,11 +183,8 @@ impl Pool {
                 reads.iter().flat_map(|&(at, length)| &memory[at as usize..][..length as usize]);
             reader.received(self, id, Some(&Vec::from_iter(results.copied())));
         }
-        for (id, keys) in std::mem::take(&mut self.asked) {
-            let mut locations = Vec::new();
-            let Some(location) = self.location else { continue };
-            (0..keys).for_each(|_| location.encode(&mut locations));
-            reader.received(self, id, Some(&locations));
+        for (id, reply) in std::mem::take(&mut self.replies) {
+            reader.received(self, id, Some(&reply));
         }
         reader.poll(self);
     }
@@ -242,16 +247,35 @@ impl Host for Pool {
     }
 
     fn window(&self) -> usize {
-        10_000
+        40_000
+    }
+
+    fn room(&self, _: ServerId) -> usize {
+        self.room
     }
 
     fn seat_of(&self, _: Incarnation) -> Option<Seat> {
         Some(Seat(1))
     }
 
-    fn ask(&mut self, _: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool {
-        self.fingerprints += fingerprints.len() / 8;
-        self.asked.push((parcel, fingerprints.len() / 8));
+    fn ask(&mut self, _: Incarnation, question: &Message<'_>) -> bool {
+        let mut reply = Vec::new();
+        let (parcel, is_answered) = match *question {
+            Message::Locate(parcel, fingerprints) => {
+                self.fingerprints += fingerprints.len() / 8;
+                let all = fingerprints.chunks(8).filter_map(|_| self.location);
+                all.for_each(|location| location.encode(&mut reply));
+                (parcel, self.location.is_some())
+            }
+            Message::Tags(parcel, _, ref buckets) => {
+                let cells = buckets.start * BUCKET_CELLS as u32..buckets.end * BUCKET_CELLS as u32;
+                let known = cells.filter(|_| self.has_index);
+                reply.extend(known.flat_map(|at| self.slot_at(at).tag().to_le_bytes()));
+                (parcel, true)
+            }
+            _ => unreachable!(),
+        };
+        self.replies.extend(is_answered.then_some((ParcelId(parcel), reply)));
         true
     }
 

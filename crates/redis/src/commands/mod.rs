@@ -187,9 +187,12 @@ impl Context<'_> {
 
     #[inline]
     fn read_by(&mut self, keys: Words<'_>, view: View, due: Due) -> Handled {
-        match self.recording() {
-            Some(transaction) => keys.iter().for_each(|_| transaction.add_step(view.step())),
-            None => self.schedule.look_up(keys.iter(), (due, view.shows_value()), self.spares),
+        if let Some(transaction) = self.recording() {
+            keys.iter().for_each(|_| transaction.add_step(view.step()));
+        } else if keys.len() == 1 && !due.firm && self.schedule.has_line_for_read(&keys[0]) {
+            self.schedule.read_in_line(&keys[0], view.step(), self.now, self.deadlines.write);
+        } else {
+            self.schedule.look_up(keys.iter(), (due, view.shows_value()), self.spares);
         }
         self.expect(Shape::Read(view), keys.len());
         Ok(())

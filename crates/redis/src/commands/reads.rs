@@ -10,8 +10,10 @@ use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
 use crate::schedule::Due;
 
-/// The `COUNT` of a scan that gives none, and the largest that is followed.
-const SCAN_COUNT: u32 = 10;
+/// The `COUNT` of a scan that gives none. Redis has 10, but here a page's round trips cost as much as some
+/// hundred keys.
+const SCAN_COUNT: u32 = 250;
+/// The largest that is followed.
 const MAX_SCAN_COUNT: i64 = 1000;
 /// All names in a hash are matched in one go. With this, that takes no longer than a page of keys can.
 const MAX_FIELD_PATTERN: usize = 255;
@@ -95,7 +97,7 @@ pub fn scan(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     // A page is matched in one go, so a costly pattern gets a shorter one.
     let cost = pattern.as_deref().map_or(1, Glob::cost);
     let count = count.min((MAX_SCAN_COUNT as usize / cost) as u32);
-    context.schedule.scan_or_count(Job::Scan { cursor, count }, context.deadlines.read);
+    context.schedule.scan_or_count(Job::ScanKeys { cursor, count }, context.deadlines.read);
     context.expect(Shape::Keys(pattern, kinds), 1);
     Ok(())
 }

@@ -104,14 +104,9 @@ impl Replies {
         match done {
             Done::Write(Ok(outcome)) if matches!(self.waiting[0].shape, Shape::Transaction(..)) => {
                 self.open_transaction();
-                outcome.steps().for_each(|step| match &self.waiting[0].shape {
-                    Shape::Read(view) if !view.is_number() => {
-                        self.take_found(found_by(&step), 0, &wall)
-                    }
-                    _ => self.take_outcome(&step),
-                });
+                outcome.steps().for_each(|step| self.take_outcome(&step, &wall));
             }
-            Done::Write(result) => self.take_outcome(result),
+            Done::Write(result) => self.take_outcome(result, wall),
             Done::Scan(result) => self.add(|shape, out| {
                 shape.page_part(result.as_ref().map_err(|error| *error)?, out);
                 Ok(true)
@@ -150,8 +145,16 @@ impl Replies {
         self.output.shrink();
     }
 
-    fn take_outcome(&mut self, result: &Result<Outcome, Error>) {
-        self.add(|shape, out| shape.outcome_part(result.as_ref().map_err(|error| *error)?, out));
+    /// Takes the result of a write, or of a read that ran as [a step](View::step).
+    fn take_outcome(&mut self, result: &Result<Outcome, Error>, wall: impl Fn() -> UnixMillis) {
+        self.add(|shape, out| match (shape, result) {
+            (Shape::Read(_), Err(Error::Unknown)) => Err(Error::TryAgain.into()),
+            (Shape::Read(view), _) if !view.is_number() => {
+                let found = found_by(result);
+                view.part(found, found.ok().flatten().map_or(0, |it| it.value.len()), wall, out)
+            }
+            _ => shape.outcome_part(result.as_ref().map_err(|error| *error)?, out),
+        });
     }
 
     /// Starts the list that answers `EXEC`, and puts the replies of its commands in its place.

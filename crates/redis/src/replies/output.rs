@@ -44,6 +44,8 @@ impl Output {
         if self.last.len() >= CHUNK {
             self.full_bytes += self.last.len();
             self.full.push_back(std::mem::replace(&mut self.last, std::mem::take(&mut self.spare)));
+            // It is likely to fill too, and growing to that would copy each of its bytes again.
+            self.last.reserve(CHUNK + CHUNK / 4);
         }
         &mut self.last
     }

@@ -4,26 +4,73 @@
 //! round trip. None of the writes has been answered and nothing of their connection stands between
 //! them, so they may take effect at one instant, in order.
 //!
-//! Plain increments are summed, and of plain puts only the last is sent. Other short writes go as
-//! the steps of one list. So do all that have ids, since the store must see each id to know it when
-//! it comes again.
+//! They go as the steps of one list. None is summed or left out, since the store must see each id,
+//! and a ledger each change.
 //!
 //! A write that returns values goes as a list too, which begins with a limit on what it may return.
 //! So it needs room only for what is expected, and runs again with more if that was too little.
+//!
+//! A lookup between two writes would break their line, and cost each of the three a round trip. So the
+//! first few reads behind a write that has to wait are *reads in line*: steps, as in a transaction.
 
 use std::cmp::Reverse;
+use std::hash::BuildHasher;
+use std::time::Instant;
 
 use hotshard_client::{
     Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Outcome, Write,
 };
 
-use super::start::most_returned;
 use super::{MAX_BLOCKED, Place, Schedule, Work};
 
+/// The most writes that run as one.
+const LINE: usize = MAX_BLOCKED + 1;
+/// The most reads in line behind one write. More are cheaper as a batch of lookups, which needs no steward.
+const READS_IN_LINE: u8 = 4;
+/// The room for a step's result apart from its value, and for those of the writes that follow it.
+const STEP_BYTES: usize = 64;
+
 impl Schedule {
+    /// Whether a read of this key is to be [in line](Self::read_in_line).
+    #[inline]
+    pub fn has_line_for_read(&self, key: &[u8]) -> bool {
+        self.blocked > 0 && self.reads_at_end_of_line(key).is_some_and(|it| it < READS_IN_LINE)
+    }
+
+    /// `None` unless the key's last job is a short write that waits.
+    fn reads_at_end_of_line(&self, key: &[u8]) -> Option<u8> {
+        let (last, _) = *self.writers.get(&self.hasher.hash_one(key))?;
+        let (step, (_, write)) = (self.peek(last), self.mergeable(last)?);
+        let Work::Write { reads, .. } = step.work else { return None };
+        (step.blockers > 0 && step.dependents.is_empty() && is_short(write)).then_some(reads)
+    }
+
+    /// Adds a read as a `step` that changes nothing, which is run and ordered as any write is.
+    pub fn read_in_line(&mut self, key: &[u8], step: Write, taken: Instant, deadline: Instant) {
+        let before = self.reads_at_end_of_line(key).unwrap_or(0);
+        self.flow.look_up(1);
+        self.write(key, step, taken, deadline);
+        if let Work::Write { reads, .. } = &mut self.step(self.end() - 1).work {
+            *reads = before + 1;
+        }
+    }
+
+    /// How many of the writes that may run with this one, itself included, return values.
+    pub(super) fn values_in_line(&self, place: Place) -> usize {
+        let Some(Job::Write { write: first, .. }) = &self.peek(place).job else { return 0 };
+        let later = self.followers(place).map(|(_, write)| write);
+        let later = later.take_while(|write| is_short(first) && is_short(write));
+        [first].into_iter().chain(later).filter(|write| shows_value(write)).count()
+    }
+
+    /// What each of those is expected to need.
+    pub(super) fn room_for_value(&self) -> usize {
+        2 * self.value_bytes + STEP_BYTES
+    }
+
     /// The job to run for a step: its own, or one for it and the writes in line behind it.
     pub(super) fn take_job(&mut self, place: Place) -> Job {
-        let Some((members, mut write)) = self.limited(place).or_else(|| self.merged(place)) else {
+        let Some((members, write)) = self.limited(place).or_else(|| self.merged(place)) else {
             let may_run_again = self.command_of(place).is_some();
             return match &mut self.step(place).job {
                 Some(Job::Write { key, write }) if may_run_again => {
@@ -32,14 +79,9 @@ impl Schedule {
                 job => job.take().expect("a ready step has its job"),
             };
         };
-        let Some(Job::Write { key, write: last }) = &self.peek(members[members.len() - 1]).job
-        else {
+        let Some(Job::Write { key, .. }) = &self.peek(place).job else {
             unreachable!("a group holds writes");
         };
-        if let (Write::Put { value, .. }, Write::Put { value: last, .. }) = (&mut write, last) {
-            // The last put keeps its value, since the writes may yet have to run one by one.
-            value.clone_from(last);
-        }
         let job = Job::Write { key: key.clone(), write };
         if let Work::Write { group, .. } = &mut self.step(place).work {
             *group = members;
@@ -64,19 +106,39 @@ impl Schedule {
 
     /// The writes from `place` on that can run as one, if there are several, and that one write.
     fn merged(&self, place: Place) -> Option<(Vec<Place>, Write)> {
-        let (key, first) = self.mergeable(place)?;
-        let (mut followers, mut combined) = (Vec::new(), None);
-        let mut last = place;
-        // A lookup of the key between two writes would be a dependent before the later one.
-        while let Some(&next) = self.peek(last).dependents.first()
-            && self.peek(next).blockers == 1
-            && let Some((_, write)) = self.mergeable(next).filter(|(other, _)| *other == key)
-            && absorb(&mut combined, first, write)
-        {
-            followers.push(next);
-            last = next;
+        let ((_, first), room) = (self.mergeable(place)?, self.peek(place).returned_bytes);
+        let (mut members, mut steps) = (Vec::new(), Vec::new());
+        let (mut values, mut bytes) = (usize::from(shows_value(first)), first.payload());
+        for (next, write) in self.followers(place) {
+            values += usize::from(shows_value(write));
+            bytes += write.payload();
+            let lacks_room = shows_value(write) && values * self.room_for_value() > room;
+            let fits = bytes <= MAX_LIST_BYTES && has_few_steps(first) && has_few_steps(write);
+            if lacks_room || !fits {
+                break;
+            }
+            if members.is_empty() {
+                members.push(place);
+                steps.extend_from_slice(first.steps());
+            }
+            members.push(next);
+            steps.extend_from_slice(write.steps());
         }
-        combined.map(|write| ([place].into_iter().chain(followers).collect(), write))
+        (!members.is_empty()).then_some((members, Write::Atomic(steps)))
+    }
+
+    /// The writes in line behind this one, each of which waits only for the one before.
+    fn followers(&self, place: Place) -> impl Iterator<Item = (Place, &Write)> {
+        let mut last = place;
+        std::iter::from_fn(move || {
+            // A lookup of the key between two writes would be a dependent before the later one.
+            let next = *self.peek(last).dependents.first()?;
+            let ((key, _), (other, write)) = (self.mergeable(last)?, self.mergeable(next)?);
+            (self.peek(next).blockers == 1 && other == key).then_some(())?;
+            last = next;
+            Some((next, write))
+        })
+        .take(LINE - 1)
     }
 
     fn mergeable(&self, place: Place) -> Option<(&[u8], &Write)> {
@@ -111,28 +173,17 @@ impl Schedule {
     }
 }
 
-/// Adds `later` to the write that stands for `first` and those after it, if it can be added.
-fn absorb(combined: &mut Option<Write>, first: &Write, later: &Write) -> bool {
-    if let Some(both) = combine(combined.as_ref().unwrap_or(first), later) {
-        *combined = Some(both);
-        return true;
-    }
-    // Room for returned values is set aside by the first write.
-    if !is_short(later) || (most_returned(later) > 0 && most_returned(first) == 0) {
-        return false;
-    }
-    if combined.is_none() && is_short(first) {
-        *combined = Some(Write::Atomic(first.steps().to_vec()));
-    }
-    let Some(Write::Atomic(steps)) = combined else { return false };
-    steps.extend_from_slice(later.steps());
-    true
+pub(super) fn shows_value(write: &Write) -> bool {
+    write.steps().iter().any(Write::shows_value)
 }
 
 /// Whether the longest line of such writes fits in one list.
 fn is_short(write: &Write) -> bool {
-    const LINE: usize = MAX_BLOCKED + 1;
-    write.steps().len() <= MAX_STEPS / LINE && write.payload() <= MAX_LIST_BYTES / LINE
+    has_few_steps(write) && write.payload() <= MAX_LIST_BYTES / LINE
+}
+
+fn has_few_steps(write: &Write) -> bool {
+    write.steps().len() <= MAX_STEPS / LINE
 }
 
 /// The results of `writes`, from those of all their steps.
@@ -151,62 +202,21 @@ fn split_list(
     writes.iter().map(result_of).collect()
 }
 
-/// The one write with the effect of `earlier` and then `later`, if [`split`] can tell their results
-/// from its result. A put's value is left out: it is that of the last put.
-fn combine(earlier: &Write, later: &Write) -> Option<Write> {
-    match (earlier, later) {
-        // With one sign, no sum on the way can overflow unless the total does.
-        (Write::Increment(a), Write::Increment(b)) if a.signum() == b.signum() => {
-            a.checked_add(*b).map(Write::Increment)
-        }
-        (Write::Delete { return_old: false }, Write::Delete { return_old: false }) => {
-            Some(later.clone())
-        }
-        _ => plain_put(earlier).and(plain_put(later)).map(|expiry| put(&[], expiry)),
-    }
-}
-
 /// A put with no condition that returns nothing.
 pub fn put(value: &[u8], expiry: Expiry) -> Write {
     Write::Put { value: value.to_vec(), condition: Condition::Always, expiry, return_old: false }
 }
 
-/// The expiry of a put that neither depends on what the key held nor reports it.
-fn plain_put(write: &Write) -> Option<Expiry> {
-    match write {
-        Write::Put { condition: Condition::Always, expiry, return_old: false, .. } => {
-            (*expiry != Expiry::Keep).then_some(*expiry)
-        }
-        _ => None,
-    }
-}
-
-/// The result of each of `writes`, given that of their combination. `None` means that nothing was
+/// The result of each of `writes`, given that of their list. `None` means that nothing was
 /// applied although some of them may be, so they must run one by one.
 fn split(
     writes: &[&Write],
     result: Result<Outcome, Error>,
     is_limited: bool,
 ) -> Option<Vec<Result<Outcome, Error>>> {
-    let outcome = match result {
-        Err(error @ (Error::TryAgain | Error::Unknown)) => {
-            return Some(vec![Err(error); writes.len()]);
-        }
-        Err(_) => return None,
-        Ok(list) if is_limited || combine(writes[0], writes[1]).is_none() => {
-            return Some(split_list(writes, list.steps().skip(is_limited.into())));
-        }
-        Ok(outcome) => outcome,
-    };
-    let mut results = vec![Ok(outcome.clone()); writes.len()];
-    let mut number = outcome.number;
-    for (index, write) in writes.iter().enumerate().rev() {
-        results[index] = Ok(Outcome { number, ..outcome.clone() });
-        match **write {
-            Write::Increment(amount) => number -= amount,
-            Write::Delete { .. } if index > 0 => results[index] = Ok(Outcome::default()),
-            _ => {}
-        }
+    match result {
+        Ok(list) => Some(split_list(writes, list.steps().skip(is_limited.into()))),
+        Err(error @ (Error::TryAgain | Error::Unknown)) => Some(vec![Err(error); writes.len()]),
+        Err(_) => None,
     }
-    Some(results)
 }

@@ -12,6 +12,7 @@ mod reads;
 mod start;
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
@@ -36,6 +37,11 @@ const BATCH_KEYS: usize = 128;
 const BATCH_WEIGHT: usize = 256;
 /// The most jobs that wait for their keys. It bounds a chain that must run one by one in 2 s.
 const MAX_BLOCKED: usize = 256;
+/// A client's live writes take no room in the window for their number, up to those of this long and
+/// this many. That outlasts the node's queues, so an excess is refused there and does not wait in the socket.
+const PACED: (Duration, u32) = (Duration::from_millis(500), 16 << 10);
+/// So many of those may wait in line for each key, beside [`MAX_BLOCKED`].
+const SHORT_LINE: u32 = 32;
 /// How long a scan goes on to further shards for the keys that it was asked for.
 const SCAN_TIME: Duration = Duration::from_millis(50);
 /// The tag of a round. A step's tag is the low bits of its place.
@@ -56,8 +62,8 @@ pub struct Schedule {
     hasher: RandomState,
     /// Those of the last batch.
     hashes: Vec<u64>,
-    /// The latest unfinished write of each key.
-    writers: HashMap<u64, Place>,
+    /// The latest unfinished write of each key, and how many the key has.
+    writers: HashMap<u64, (Place, u32)>,
     /// The unfinished commands that have several writes, by their first places.
     parts: HashMap<Place, Parts>,
     reads: Reads,
@@ -65,7 +71,9 @@ pub struct Schedule {
     /// The weight of all steps, and of those that have started.
     queued: usize,
     started: usize,
+    /// The steps that wait for their keys, and those of them that are in short lines.
     blocked: usize,
+    in_short_lines: usize,
     /// What the writes that return values hold, or may bring.
     returned_bytes: usize,
     /// The typical length of the latest values.
@@ -91,6 +99,7 @@ struct Step {
     returned_bytes: usize,
     bytes_behind_write: usize,
     blockers: usize,
+    is_in_short_line: bool,
     /// For how long a write may yield. One that waits for its key may not, or a chain's waits would add up.
     patience: Duration,
     dependents: Vec<Place>,
@@ -111,6 +120,8 @@ enum Work {
         command: Option<Place>,
         /// Until when it may wait for a steward that has not answered by its deadline.
         in_doubt: Instant,
+        /// How many of its key's jobs in a row, up to this one, are [reads in line](merge).
+        reads: u8,
     },
     /// `found` gathers the pages so far.
     Scan {
@@ -163,7 +174,12 @@ impl Spares {
 impl Schedule {
     /// Whether it should be given more commands. One command may overfill it.
     pub fn has_room(&self) -> bool {
-        self.queued < WINDOW && self.blocked < MAX_BLOCKED
+        self.queued < WINDOW && self.blocked - self.in_short_lines < MAX_BLOCKED
+    }
+
+    /// Takes note that the client has sent commands which it has not been given.
+    pub fn fall_behind(&mut self) {
+        self.flow.fall_behind();
     }
 
     /// The bytes of the results that it holds, and that its running jobs may bring.
@@ -225,10 +241,16 @@ impl Schedule {
     pub fn write(&mut self, key: &[u8], write: Write, taken: Instant, deadline: Instant) {
         self.close_batch();
         let hash = self.hasher.hash_one(key);
-        let writer = self.writers.insert(hash, self.end());
-        self.behind.write = self.behind.write.or(Some(self.end()));
-        let blockers = self.reads.before_write(hash).into_iter().chain(writer);
-        let weight = 2 + write.payload() / WEIGHT_BYTES;
+        let place = self.end();
+        let (latest, line) = self.writers.entry(hash).or_default();
+        let writer = (*line > 0).then_some(*latest);
+        (*latest, *line) = (place, *line + 1);
+        self.behind.write = self.behind.write.or(Some(place));
+        let reader = self.reads.before_write(hash);
+        let patience = self.flow.begin_write();
+        let is_paced = patience.is_zero() && self.flow.is_within(PACED.0, PACED.1);
+        let is_in_short_line = is_paced && (2..=SHORT_LINE).contains(line) && reader.is_none();
+        let weight = if is_paced { 0 } else { 2 } + write.payload() / WEIGHT_BYTES;
         let work = Work::Write {
             hash,
             group: Vec::new(),
@@ -236,9 +258,17 @@ impl Schedule {
             is_large: false,
             command: None,
             in_doubt: taken + REQUEST_LIMIT,
+            reads: 0,
         };
         let job = Job::Write { key: key.to_vec(), write };
+        let blockers = reader.into_iter().chain(writer);
         self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
+        self.in_short_lines += usize::from(is_in_short_line);
+        let step = self.step(place);
+        step.is_in_short_line = is_in_short_line;
+        if step.blockers == 0 {
+            step.patience = patience;
+        }
     }
 
     /// Adds a scan or a count. It touches every key, so it weighs more than the window: it starts
@@ -246,7 +276,7 @@ impl Schedule {
     pub fn scan_or_count(&mut self, job: Job, deadline: Instant) {
         self.close_batch();
         let work = match job {
-            Job::Scan { count, .. } => Work::Scan { wanted: count, found: None },
+            Job::ScanKeys { count, .. } => Work::Scan { wanted: count, found: None },
             _ => Work::Count,
         };
         self.push(job, work, Due { at: deadline, firm: true }, WINDOW + 1, []);
@@ -333,7 +363,7 @@ impl Schedule {
         self.hashes.extend((0..keys).map(|index| self.hasher.hash_one(lookups.key(index))));
         self.reads.add(place, due, &self.hashes);
         let blockers: Vec<_> =
-            self.hashes.iter().filter_map(|it| self.writers.get(it)).copied().collect();
+            self.hashes.iter().filter_map(|it| Some(self.writers.get(it)?.0)).collect();
         let weight = keys * self.key_weight();
         self.push(Job::Lookups(lookups), Work::Lookups { keys }, due, weight, blockers);
     }
@@ -355,8 +385,6 @@ impl Schedule {
                 blockers += 1;
             }
         }
-        let is_write = matches!(work, Work::Write { .. });
-        let patience = if is_write { self.flow.begin_write() } else { Duration::ZERO };
         match blockers {
             0 => self.ready.push(Reverse(place)),
             _ => self.blocked += 1,
@@ -373,7 +401,8 @@ impl Schedule {
             returned_bytes: 0,
             bytes_behind_write: 0,
             blockers,
-            patience: if blockers == 0 { patience } else { Duration::ZERO },
+            is_in_short_line: false,
+            patience: Duration::ZERO,
             dependents: Vec::new(),
         });
     }
@@ -417,7 +446,7 @@ impl Schedule {
             let all = std::mem::take(all);
             return self.finish(place, Done::Scan(Ok(all)));
         }
-        step.job = Some(Job::Scan { cursor: all.cursor, count: missing });
+        step.job = Some(Job::ScanKeys { cursor: all.cursor, count: missing });
         self.ready.push(Reverse(place));
     }
 
@@ -426,17 +455,24 @@ impl Schedule {
             Done::Write(Ok(outcome)) => (outcome.old.as_ref().map_or(0, Vec::len), outcome.applied),
             _ => (0, false),
         };
-        let step = self.step(place);
-        (step.job, step.done) = (None, Some(done));
+        let (step, has_outcome) = (self.step(place), matches!(done, Done::Write(Ok(_))));
         let set_aside = std::mem::replace(&mut step.returned_bytes, returned);
+        let shows_value = match &step.job {
+            Some(Job::Write { write, .. }) => has_outcome && merge::shows_value(write),
+            _ => set_aside > 0,
+        };
+        (step.job, step.done) = (None, Some(done));
         self.returned_bytes = self.returned_bytes - set_aside + returned;
-        if set_aside > 0 {
+        if shows_value {
             self.value_bytes = returned.max(self.value_bytes / 2);
         }
         if let Work::Write { hash, .. } = self.peek(place).work
-            && self.writers.get(&hash) == Some(&place)
+            && let Entry::Occupied(mut writers) = self.writers.entry(hash)
         {
-            self.writers.remove(&hash);
+            writers.get_mut().1 -= 1;
+            if writers.get().1 == 0 {
+                writers.remove();
+            }
         }
         self.release(place);
         self.part_finished(place, applied);
@@ -450,6 +486,7 @@ impl Schedule {
             let step = self.step(dependent);
             step.blockers -= 1;
             if step.blockers == 0 {
+                self.in_short_lines -= usize::from(step.is_in_short_line);
                 self.blocked -= 1;
                 // A write that was merged into this one has its result already.
                 if !self.peek(dependent).is_final {
@@ -457,5 +494,83 @@ impl Schedule {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hotshard_client::{Account, Outcome};
+
+    use super::*;
+    use crate::budget::Share;
+
+    /// Gives it increments by 0, 1 and so on, of so many `keys` in turn, and returns how many it took.
+    fn fill(schedule: &mut Schedule, keys: usize, most: usize, now: Instant) -> usize {
+        let mut count = 0;
+        while count < most && schedule.has_room() {
+            let key = (count % keys).to_le_bytes();
+            schedule.write(&key, Write::Increment(count as i64), now, now + REQUEST_LIMIT);
+            count += 1;
+        }
+        count
+    }
+
+    /// Runs its writes to their ends, and returns them as the store got them.
+    fn drain(schedule: &mut Schedule, now: Instant) -> Vec<Write> {
+        let share = Share { room: usize::MAX, spare: 0, favoured: false, free_behind_writes: 0 };
+        let (account, mut spares) = (Account::new(&Arc::default()), Spares::default());
+        let mut writes = Vec::new();
+        while !schedule.ready.is_empty() {
+            let mut jobs = Vec::new();
+            let submit = |tag, job, _, _| jobs.push((tag, job));
+            schedule.start(now, (share, &account), &mut spares, submit);
+            for (tag, job) in jobs {
+                let Job::Write { write, .. } = job else { panic!("{job:?}") };
+                let mut outcome = Outcome::default();
+                write.steps().iter().for_each(|_| outcome.push_step(&Ok(Outcome::default())));
+                schedule.complete(tag, Done::Write(Ok(outcome)), now);
+                writes.push(write);
+            }
+            while schedule.can_pop() {
+                schedule.pop(&mut spares, |_| true);
+            }
+        }
+        let Schedule { queued, started, blocked, in_short_lines, .. } = *schedule;
+        assert_eq!([queued, started, blocked, in_short_lines, schedule.writers.len()], [0; 5]);
+        writes
+    }
+
+    /// That of a client which has a pace. Its lookups keep it live however fast this test runs.
+    fn paced(now: Instant) -> Schedule {
+        let (mut schedule, mut has_pace) = (Schedule::default(), false);
+        while !has_pace {
+            fill(&mut schedule, 50, 50, now);
+            has_pace = schedule.flow.is_within(PACED.0 / 10, PACED.1);
+            drain(&mut schedule, now);
+        }
+        schedule.flow.look_up(1 << 29);
+        schedule
+    }
+
+    #[test]
+    fn only_a_client_with_a_pace_gets_more_than_the_window_and_even_that_is_bounded() {
+        let now = Instant::now();
+        assert_eq!(fill(&mut Schedule::default(), usize::MAX, usize::MAX, now), WINDOW / 2);
+        let more = fill(&mut paced(now), usize::MAX, usize::MAX, now) - WINDOW / 2;
+        assert!((1..PACED.1 as usize).contains(&more), "{more}");
+    }
+
+    #[test]
+    fn a_line_that_is_too_long_for_one_list_runs_in_order() {
+        let now = Instant::now();
+        let mut schedule = paced(now);
+        let count = fill(&mut schedule, 1, usize::MAX, now);
+        assert_eq!(count, SHORT_LINE as usize + MAX_BLOCKED);
+        let lists = drain(&mut schedule, now);
+        assert_eq!(lists[0].steps().len(), MAX_BLOCKED + 1);
+        let steps = lists.iter().flat_map(Write::steps).cloned();
+        assert!(steps.eq((0..count as i64).map(Write::Increment)));
     }
 }

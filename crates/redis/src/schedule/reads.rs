@@ -4,7 +4,8 @@
 //!
 //! - One that *repeats* a read of its key which was still under way. Either may have run first. That
 //!   does not matter if they agree, or if their versions show that the later answer is the newer.
-//!   Within one batch, both just get the first answer.
+//!   Within one batch, both just get the first answer. So they do if that is the newer: it was then
+//!   found after the other, and so while both were under way.
 //! - One whose value was *put off*, because it was past its batch's allowance of bytes.
 //!
 //! Reads are settled in their order. The first that cannot be starts a *round*: one more batch, for
@@ -24,6 +25,8 @@ use crate::limits::LEAST_SHARE;
 
 /// The most bytes of values in a round. It is several of the largest, so that they overlap.
 const ROUND_BYTES: usize = 4 << 20;
+/// A value of up to this length may be copied to a later read without asking the budget.
+const SHORT: usize = 1 << 10;
 
 /// What a key holds, if anything.
 pub type Found<'a> = Result<Option<Content<'a>>, Error>;
@@ -201,6 +204,7 @@ impl Reads {
             if read.next > 0 && index + (read.next as usize) < lookups.len() {
                 lookups.repeat(index, index + read.next as usize, &mut spare);
             }
+            lookups.prefetch_value(index);
             held += length(lookups.content(index));
             if let Some(bytes) = lookups.put_off(index) {
                 read.put_off = bytes as u32;
@@ -228,11 +232,14 @@ impl Reads {
             let Read { next, earlier, put_off, source, .. } = self.reads[at];
             let mut shown = None;
             if next > 0 || earlier.is_some() {
-                shown = self.answer(self.settled_batches, self.settled).ok().and_then(Shown::of);
+                let answer = self.answer(self.settled_batches, self.settled);
+                shown = answer.ok().and_then(|answer| Shown::of(self.settled, answer, earlier));
             }
             let in_order =
                 earlier.zip(shown.as_mut()).is_none_or(|(earlier, now)| now.follow(earlier));
-            if put_off > 0 || !in_order {
+            if !in_order && earlier.zip(shown).and_then(|both| self.catch_up(both)).is_some() {
+                shown = earlier.map(|earlier| Shown { read: self.settled, ..earlier });
+            } else if put_off > 0 || !in_order {
                 let error = match source {
                     Source::Batch if self.settled >= self.wanted_from => return None,
                     Source::Batch => Some(Error::TryAgain),
@@ -250,6 +257,32 @@ impl Reads {
         }
         self.settled_batches += 1;
         Some(place)
+    }
+
+    /// Gives the next read to settle the earlier one's answer, if that is newer than its own, short and still here.
+    #[cold]
+    fn catch_up(&mut self, (earlier, own): (Shown, Shown)) -> Option<()> {
+        own.version.later(earlier.version).filter(|later| *later != own.version)?;
+        let place = self.reads[earlier.read.checked_sub(self.first)?].place;
+        let (from, index) = self.answer(self.batch_at(place), earlier.read).ok()?;
+        let (found, bytes) = (from.content(index), from.value_length(index));
+        let key =
+            self.answer(self.settled_batches, self.settled).map(|(own, at)| own.key(at)).ok()?;
+        (bytes <= SHORT && bytes == length(found) && key == from.key(index)).then_some(())?;
+        let mut lookups = Lookups::new();
+        lookups.push(key).ok()?;
+        lookups.set_content(0, found);
+        let round = self.first_round + self.rounds.len();
+        self.reads[self.settled - self.first].source = Source::Round(round, 0);
+        let end = self.rounds.back().map_or(0, |last| last.end).max(self.settled + 1);
+        self.keep(Round { lookups, end, bytes });
+        Some(())
+    }
+
+    fn keep(&mut self, round: Round) {
+        self.bytes += round.bytes;
+        self.round_bytes += round.bytes;
+        self.rounds.push_back(round);
     }
 
     /// The read that [`Reads::settle`] stopped at, if a round may start for it.
@@ -317,10 +350,9 @@ impl Reads {
             }
             held += length(found);
         }
-        self.bytes = self.bytes - bytes + held;
-        self.round_bytes += held;
+        self.bytes -= bytes;
         let end = reads.last().map_or(0, |(number, _)| number + 1);
-        self.rounds.push_back(Round { lookups, end, bytes: held });
+        self.keep(Round { lookups, end, bytes: held });
     }
 
     /// Fails the reads of the stuck batch that need a round.
@@ -423,6 +455,8 @@ fn length(found: Found<'_>) -> usize {
 /// An answer, as far as its order goes.
 #[derive(Clone, Copy)]
 struct Shown {
+    /// The read whose answer has that version.
+    read: Number,
     /// Stands for all that a reply can show of it.
     digest: u64,
     /// No earlier answer for its key was newer than this.
@@ -430,20 +464,29 @@ struct Shown {
 }
 
 impl Shown {
-    /// An error shows nothing.
-    fn of((lookups, index): (&Lookups, usize)) -> Option<Self> {
-        let digest = lookups.content(index).ok()?.map_or(0, |Content { kind, value, expires }| {
-            let length = (lookups.value_length(index) as u64).reverse_bits();
-            xxh3_64(value) ^ length ^ (expires.unwrap_or_default().0 << 1 | kind as u64)
-        });
-        Some(Self { digest, version: lookups.version(index) })
+    /// An error shows nothing. An answer of the `earlier` one's version is spared a pass over its value.
+    fn of(
+        read: Number,
+        (lookups, index): (&Lookups, usize),
+        earlier: Option<Self>,
+    ) -> Option<Self> {
+        let (found, version) = (lookups.content(index).ok()?, lookups.version(index));
+        let digest = match earlier {
+            Some(same) if same.version == version && version != Version::default() => same.digest,
+            _ => found.map_or(0, |Content { kind, value, expires }| {
+                let length = (lookups.value_length(index) as u64).reverse_bits();
+                xxh3_64(value) ^ length ^ (expires.unwrap_or_default().0 << 1 | kind as u64)
+            }),
+        };
+        Some(Self { read, digest, version })
     }
 
     /// Says whether it may come after `earlier`. One that only agrees with that may be older.
     fn follow(&mut self, earlier: Self) -> bool {
         let later = self.version.later(earlier.version);
         if self.digest == earlier.digest {
-            self.version = later.unwrap_or_default();
+            let read = if later == Some(self.version) { self.read } else { earlier.read };
+            (self.read, self.version) = (read, later.unwrap_or_default());
         }
         self.digest == earlier.digest || later == Some(self.version)
     }

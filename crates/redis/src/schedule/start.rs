@@ -4,9 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hotshard_client::{
-    Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write,
-};
+use hotshard_client::{Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT};
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
 use crate::budget::Share;
@@ -16,7 +14,7 @@ use crate::limits::SWEEP;
 const KEY_BYTES: usize = 256;
 /// Only a batch with a deadline can be long enough to expect more, and it borrows the rest.
 const MOST_EXPECTED: usize = 4 << 20;
-/// A write that returns values is first allowed this many bytes, beyond twice a typical value.
+/// A write that returns values is first allowed this many bytes, beyond the room for each.
 const WRITE_BYTES: usize = 4 << 10;
 
 /// What would start next, were there room in the budget.
@@ -161,14 +159,14 @@ impl Schedule {
 
     fn next_step(&self, place: Place) -> Option<Next> {
         let (step, is_first) = (self.peek(place), place == self.first);
-        let bytes = match (&step.job, &step.work) {
+        let bytes = match &step.work {
             // The oldest batch starts with whatever room there is, since its values may be small.
-            (_, Work::Lookups { keys }) if !is_first => self.expected(*keys),
-            (Some(Job::Write { write, .. }), Work::Write { is_large, .. }) => {
-                let expected =
-                    if *is_large { usize::MAX } else { 2 * self.value_bytes + WRITE_BYTES };
-                most_returned(write).min(expected)
-            }
+            Work::Lookups { keys } if !is_first => self.expected(*keys),
+            Work::Write { is_large, .. } => match self.values_in_line(place) {
+                0 => 0,
+                _ if *is_large => MAX_LIST_BYTES,
+                values => (values * self.room_for_value() + WRITE_BYTES).min(MAX_LIST_BYTES),
+            },
             _ => 0,
         };
         // The schedule takes no command once it is full, which bounds those with a deadline.
@@ -197,13 +195,10 @@ impl Schedule {
     }
 }
 
-/// The most bytes of values that a write, or a list that it is merged into, can return.
-pub(super) fn most_returned(write: &Write) -> usize {
-    if write.steps().iter().any(Write::shows_value) { MAX_LIST_BYTES } else { 0 }
-}
-
 #[cfg(test)]
 mod tests {
+    use hotshard_client::Write;
+
     use super::*;
 
     #[test]

@@ -44,7 +44,7 @@ pub struct State {
     pub may_return: usize,
     /// While set, each lookup of this counter adds one to it, as another client might.
     pub rising: Option<Vec<u8>>,
-    /// While set, an answer for a counter has that as its version.
+    /// While set, an answer for a counter has that as its version. Spaces may follow it.
     pub has_versions: bool,
     /// The deadline of each batch comes just before the answer for this place in it.
     pub unanswered: Option<usize>,
@@ -201,7 +201,9 @@ impl State {
                 Done::Write(self.write(key, write))
             }
             Job::Count => Done::Count(Ok(self.keys.len() as u64)),
-            Job::Scan { cursor, .. } => Done::Scan(Ok(self.page(cursor as usize))),
+            Job::Scan { cursor, .. } | Job::ScanKeys { cursor, .. } => {
+                Done::Scan(Ok(self.page(cursor as usize)))
+            }
         }
     }
 
@@ -222,8 +224,8 @@ impl State {
             lookups.set(index, answer);
             if let Answer::Value { value, .. } = lookups.answer(index) {
                 self.fetched += value.len();
-                let version = parse_counter(value).filter(|_| self.has_versions).unwrap_or(0);
-                lookups.set_version(index, Version(version as u64));
+                let version = parse_counter(value.trim_ascii_end()).filter(|_| self.has_versions);
+                lookups.set_version(index, Version(version.unwrap_or(0) as u64));
             }
         }
         lookups
@@ -257,9 +259,19 @@ impl State {
         }
         if let Write::Atomic(steps) = write {
             let most = most_returned(&steps);
+            // This runs on the port's thread. Copying each large value only to refuse it would use up the writes' time.
+            if steps.get(1) == Some(&Write::Inspect)
+                && matches!(steps[0], Write::ReturnAtMost(_))
+                && self.keys.get(&key).is_some_and(|value| value.len() > most)
+            {
+                return Err(Error::ListTooLong);
+            }
             let (mut outcome, before) = (Outcome::default(), self.keys.get(&key).cloned());
+            let ids = steps.iter().filter_map(|step| Some((key.clone(), step.id()?)));
+            let new_ids = Vec::from_iter(ids.filter(|id| !self.ids.contains_key(id)));
             steps.into_iter().for_each(|step| outcome.push_step(&self.write(key.clone(), step)));
             if outcome.old.as_ref().unwrap().len() > most {
+                new_ids.iter().for_each(|id| _ = self.ids.remove(id));
                 self.keys.remove(&key);
                 self.keys.extend(before.map(|value| (key, value)));
                 return Err(Error::ListTooLong);
@@ -298,7 +310,10 @@ impl State {
                 counted(counter? - amount as i64)
             }
             Write::SpendOnce { .. } => (false, counter?, None),
-            Write::Expire { .. } | Write::Inspect => (old.is_some(), 0, old.clone()),
+            Write::Expire { .. } | Write::Inspect => {
+                let existed = old.is_some();
+                return Ok(Outcome { applied: existed, existed, old, ..Outcome::default() });
+            }
             // Hashes and the rest are tested against a real cluster.
             _ => return Err(Error::WrongType),
         };

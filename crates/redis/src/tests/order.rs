@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::client::code;
 use super::fake::Rig;
 
 fn random_command(rng: &mut Rng, keys: u8, kinds: &[u8]) -> String {
@@ -73,23 +74,63 @@ fn reads_of_one_key_never_go_backwards_and_still_run_side_by_side() {
 }
 
 #[test]
-fn a_read_runs_again_only_if_it_found_an_older_version() {
+fn a_read_that_found_an_older_version_gets_the_newer_without_running_again() {
     const PAIRS: usize = 60;
     let rig = Rig::new();
     let mut client = rig.client();
     rig.state().rising = Some(b"n".into());
     rig.state().has_versions = true;
-    for _ in 0..PAIRS {
+    let mut shared = 0;
+    for pair in 1..=PAIRS {
         let replies = client.send("MGET n\nHS.MGET 1800000 n\n").replies(2);
-        assert!(
-            replies
-                .iter()
-                .map(|it| it.trim_matches(['[', ']']).parse::<u64>().unwrap())
-                .is_sorted()
-        );
+        assert!([2 * pair - 1, 2 * pair].iter().any(|n| replies[0] == format!("[{n}]")));
+        assert_eq!(replies[1], format!("[{}]", 2 * pair));
+        shared += usize::from(replies[0] == replies[1]);
     }
-    let again = rig.state().lookups - 2 * PAIRS;
-    assert!((1..PAIRS).contains(&again), "{again} ran again");
+    assert!((1..PAIRS).contains(&shared), "{shared} got the earlier answer");
+    assert_eq!(rig.state().lookups, 2 * PAIRS);
+}
+
+/// Reads `n` twice behind a held write, and changes it between the two lookups. If the first read `waits` for that
+/// write, it runs second. Gives both replies, and whether any read ran again.
+fn reads_around_a_change(
+    waits: bool,
+    values: [Option<&str>; 2],
+    has_versions: bool,
+) -> (Vec<String>, bool) {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    let [old, new] = values.map(|value| value.map(|it| ("n".into(), it.into())));
+    rig.state().keys.extend(old);
+    rig.state().has_versions = has_versions;
+    rig.state().holds_writes = true;
+    let (first, second) = if waits { ("MGET w n\n", "") } else { ("MGET w w\n", "MGET n\n") };
+    client.send(format!("DEL w\n{first}HS.MGET 1800000 n\n"));
+    rig.until(|rig| rig.state().ended == 1);
+    rig.state().keys = new.into_iter().collect();
+    client.send(second);
+    rig.until(|rig| waits || rig.state().ended == 2);
+    rig.state().holds_writes = false;
+    let commands = if waits { 3 } else { 4 };
+    let of_n = |it: &String| it.trim_start_matches("[nil, ").trim_matches(['[', ']']).to_owned();
+    let replies = client.replies(commands)[commands - 2..].iter().map(of_n).collect();
+    (replies, rig.state().lookups > commands)
+}
+
+#[test]
+fn a_read_takes_an_earlier_answer_only_if_that_is_short_and_known_to_be_newer() {
+    let long = format!("{:<2000}", 2);
+    let [one, two, long] = ["1", "2", &long].map(Some);
+    for values in [[one, two], [one, long], [one, None], [None, two]] {
+        let [old, new] = values.map(|value| value.unwrap_or("nil").to_owned());
+        for has_versions in [false, true] {
+            let can_tell = has_versions && !values.contains(&None);
+            let in_order = (vec![old.clone(), new.clone()], !can_tell);
+            assert_eq!(reads_around_a_change(false, values, has_versions), in_order);
+            let reversed = (vec![new.clone(); 2], !can_tell || values[1] == long);
+            assert_eq!(reads_around_a_change(true, values, has_versions), reversed);
+        }
+    }
 }
 
 #[test]
@@ -172,6 +213,27 @@ fn transactions_and_unlike_writes_in_line_share_jobs_too() {
         assert_eq!(client.replies(6)[3..], expected);
     }
     assert!(rig.state().jobs < 300, "{} jobs", rig.state().jobs);
+}
+
+#[test]
+fn reads_between_the_writes_of_one_key_share_their_jobs() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    for length in [1, 2000] {
+        let (value, jobs) = (|count| format!("{count:0length$}"), rig.state().jobs);
+        let pair = |count| format!("SET n {}\nGET n\n", value(count));
+        client.send((0..1000).map(pair).collect::<String>());
+        (0..1000).for_each(|count| assert_eq!(client.replies(2), ["+OK".into(), value(count)]));
+        let jobs = rig.state().jobs - jobs;
+        assert!(jobs < 500, "{jobs} jobs");
+    }
+}
+
+#[test]
+fn a_read_among_writes_whose_fate_is_unknown_is_only_refused() {
+    let rig = Rig::new();
+    let replies = rig.client().send("INCR unknown\nINCR unknown\nGET unknown\n").replies(3);
+    assert!(replies.iter().map(|reply| code(reply)).eq(["UNKNOWN", "UNKNOWN", "TRYAGAIN"]));
 }
 
 #[test]

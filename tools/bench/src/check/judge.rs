@@ -1,12 +1,13 @@
 //! Makes one generator's writes, and judges its answers against the ledger.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use hotshard_client::{
-    Condition, Content, Error, Expiry, Job, Kind as ValueKind, Outcome, Write, WriteId,
+    Condition, Content, Error, Expiry, Kind as ValueKind, Outcome, Write, WriteId,
 };
 use hotshard_format::write::parse_counter;
+use hotshard_wire::prefetch::prefetch_each;
 
 use super::fleeting::{Life, Millis, from_now};
 use super::ledger::{ACKNOWLEDGED, BEGUN, FLOOR, REFUSED};
@@ -46,6 +47,8 @@ pub struct Judge {
     /// The id of the last increment, if they have ids. It starts at random, so none comes twice.
     last_id: Option<u128>,
     lifetime_ms: u32,
+    /// Memory for the next value.
+    spare: Vec<u8>,
 }
 
 impl Judge {
@@ -55,6 +58,7 @@ impl Judge {
             values: Values::new(workload, seed),
             writer,
             puts: 0,
+            spare: Vec::new(),
             last_id: workload.budget_ids.then(rand::random),
             lifetime_ms: workload.fleeting.map_or(0, |fleeting| fleeting.lifetime_ms),
         }
@@ -65,19 +69,18 @@ impl Judge {
     }
 
     /// The write that gives `key` its first state.
-    pub fn preload(&self, key: Key) -> Job {
-        let write = match key.kind {
+    pub fn preload(&self, key: Key) -> Write {
+        match key.kind {
             Kind::Budget => put(key.opening_balance().to_string().into_bytes(), Expiry::Never),
-            Kind::Feature => self.put_feature(key, Stamp::default()),
+            Kind::Feature => self.put_feature(key, Stamp::default(), Vec::new()),
             // A running store may have it from an earlier benchmark.
             Kind::Fleeting | Kind::Missing => DELETE,
-        };
-        Job::Write { key: key.name().to_vec(), write }
+        }
     }
 
     #[inline]
-    fn put_feature(&self, key: Key, stamp: Stamp) -> Write {
-        let value = self.values.make(key.id, stamp);
+    fn put_feature(&self, key: Key, stamp: Stamp, room: Vec<u8>) -> Write {
+        let value = self.values.make(key.id, stamp, room);
         match self.values.split(&value) {
             Some(fields) => {
                 Write::PutHash { fields, condition: Condition::Always, expiry: Expiry::Never }
@@ -86,13 +89,13 @@ impl Judge {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn life(&self, key: Key) -> Option<Life<'_>> {
         (key.kind == Kind::Fleeting).then(|| self.ledger.entry(key).map(Life))?
     }
 
     /// What a lookup that has not been sent yet must not fall below.
-    #[inline]
+    #[inline(always)]
     pub fn floor(&self, key: Key) -> Floor {
         let version = self.ledger.entry(key).map_or(0, |entry| entry[FLOOR].load(SeqCst));
         // A key that no put was ever begun for needs no times.
@@ -113,7 +116,7 @@ impl Judge {
 
     /// Begins an increment of a budget, or a put of any other key.
     #[inline]
-    pub fn begin(&mut self, key: Key) -> (Ticket, Job) {
+    pub fn begin(&mut self, key: Key) -> (Ticket, Write) {
         let mut ticket = self.ticket(key);
         let write = match key.kind {
             Kind::Budget => self.increment(),
@@ -124,17 +127,41 @@ impl Judge {
                 let value = self.values.make_marked(key.id, ticket.stamp, Millis::from(expires).0);
                 put(value, Expiry::At(expires))
             }
-            Kind::Feature | Kind::Missing => self.put_feature(key, ticket.stamp),
+            Kind::Feature | Kind::Missing => {
+                let room = std::mem::take(&mut self.spare);
+                self.put_feature(key, ticket.stamp, room)
+            }
         };
         self.puts = self.puts.saturating_add((key.kind != Kind::Budget).into());
-        (ticket, Job::Write { key: key.name().to_vec(), write })
+        (ticket, write)
+    }
+
+    /// Takes back a write that has been sent, for its memory.
+    #[inline]
+    pub fn recycle(&mut self, write: Write) {
+        if let Write::Put { value, .. } = write {
+            self.spare = value;
+        }
+    }
+
+    /// Starts to load what the next puts need, which are of these features.
+    #[inline]
+    pub fn prefetch_puts(&self, ids: impl Iterator<Item = u32>) {
+        let length = |(id, nth)| self.values.length(id, self.puts.saturating_add(nth));
+        prefetch_each(ids.zip(0..).map(|put| [std::ptr::from_ref(length(put)).cast()]));
+    }
+
+    /// Starts to load what values are compared with.
+    #[inline]
+    pub fn prefetch_values(&self) {
+        self.values.prefetch();
     }
 
     /// Begins the deletion of a fleeting key.
-    pub fn begin_delete(&self, key: Key) -> (Ticket, Job) {
+    pub fn begin_delete(&self, key: Key) -> (Ticket, Write) {
         self.life(key).inspect(Life::begin_delete);
         let ticket = Ticket { deletes: true, ..self.ticket(key) };
-        (ticket, Job::Write { key: key.name().to_vec(), write: DELETE })
+        (ticket, DELETE)
     }
 
     #[inline]
@@ -193,13 +220,14 @@ impl Judge {
             return;
         }
         if let Some(word) = self.ledger.reach(ticket.stamp.writer, ticket.stamp.serial) {
-            word.store(reach.unwrap_or(NEVER_APPLIED), SeqCst);
+            // Whoever sees the floor that this put goes on to raise sees this too.
+            word.store(reach.unwrap_or(NEVER_APPLIED), Release);
         }
         life.inspect(|life| life.end_put(reach.map(|_| ticket.alive_until).unwrap_or_default()));
     }
 
     /// Judges a lookup that began at `floor`. Says what it saw, if it was answered.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, key: Key, floor: Floor, found: Found<'_>) -> Result<Option<Seen>, Wrong> {
         let seen = match (key.kind, found) {
             (Kind::Feature, Ok(Some(content))) => {
@@ -245,7 +273,7 @@ impl Judge {
         self.check_reach(stamp, floor.version)
     }
 
-    #[inline]
+    #[inline(always)]
     fn check_reach(&self, stamp: Stamp, floor: u32) -> Result<Seen, Wrong> {
         let right = Ok(Seen::Put(stamp));
         if stamp.version == floor {

@@ -11,8 +11,6 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicU32;
 
-use hotshard_wire::prefetch::{claim, prefetch};
-
 use super::words::Words;
 use crate::traffic::{Key, Keyspace, Kind};
 
@@ -90,7 +88,7 @@ impl Ledger {
     }
 
     /// The words of `key`, if it is tracked.
-    #[inline]
+    #[inline(always)]
     pub fn entry(&self, key: Key) -> Option<&[AtomicU32]> {
         let (id, place) = (key.id as usize, (key.id >> self.stride_bits) as usize);
         match key.kind {
@@ -104,19 +102,10 @@ impl Ledger {
         }
     }
 
+    /// What to prefetch for `key`.
     #[inline]
-    pub fn prefetch(&self, key: Key) {
-        if let Some(entry) = self.entry(key) {
-            prefetch(&entry[FLOOR]);
-        }
-    }
-
-    /// The same for words that are about to be changed.
-    #[inline]
-    pub fn claim(&self, key: Key) {
-        if let Some(entry) = self.entry(key) {
-            claim(entry.as_ptr(), 1);
-        }
+    pub fn address(&self, key: Key) -> *const u8 {
+        self.entry(key).map_or(std::ptr::from_ref(self).cast(), |entry| entry.as_ptr().cast())
     }
 
     /// Whether the puts of `writer` take their versions here.

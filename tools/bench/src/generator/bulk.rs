@@ -87,6 +87,11 @@ pub fn written(done: &Done) -> Result<bool> {
     }
 }
 
+/// A put takes several times as long between machines as within one.
+pub fn puts_under_way(judge: &Judge) -> usize {
+    if judge.ledger().is_complete() { WINDOW } else { 4 * WINDOW }
+}
+
 pub fn load(
     target: &mut impl Target,
     judge: &Judge,
@@ -94,10 +99,10 @@ pub fn load(
 ) -> Result<()> {
     pump(
         target,
-        WINDOW,
+        puts_under_way(judge),
         &mut (),
         keys,
-        |(), key| ((), judge.preload(key)),
+        |(), key| ((), Job::Write { key: key.name().to_vec(), write: judge.preload(key) }),
         |(), (), done| written(&done),
     )
 }
@@ -109,7 +114,11 @@ pub fn overwrite(
     judge: &mut Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
-    pump(target, window, judge, keys, Judge::begin, |judge, ticket, done| {
+    let begin = |judge: &mut Judge, key: Key| {
+        let (ticket, write) = judge.begin(key);
+        (ticket, Job::Write { key: key.name().to_vec(), write })
+    };
+    pump(target, window, judge, keys, begin, |judge, ticket, done| {
         let Done::Write(end) = done else { unreachable!("a put ended as {done:?}") };
         Ok(judge.end(ticket, &end)?.is_some())
     })

@@ -6,6 +6,7 @@ mod open_loop;
 mod plan;
 mod reach;
 mod sampler;
+mod tape;
 mod ticks;
 
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Judge, Ledger, Offset, SharedFile, Total, Wrongs};
-use crate::target::{Caller, Embedded, Endpoints, NodeSetup, Resp};
+use crate::target::{Embedded, Endpoints, NodeSetup, Resp};
 use crate::traffic::{Arrivals, Key, Keyspace, Kind, Profile, Rewrite, Workload};
 pub use meeting::Meeting;
 pub use open_loop::Offered;
@@ -212,9 +213,10 @@ impl Generator {
         let mut rng = rand::rng();
         let key = |_| Key { kind: Kind::Feature, id: index + step * rng.random_range(0..share) };
         let keys = (0..share.div_ceil(CHURN_ROUNDS)).map(key);
+        let window = bulk::puts_under_way(&self.judges[0]);
         with_target!(&self.reach, true, |target| bulk::overwrite(
             target,
-            bulk::WINDOW,
+            window,
             &mut self.judges[0],
             keys
         ))

@@ -10,10 +10,12 @@ use std::time::{Duration, Instant};
 
 use hotshard_client::{Done, Error, Job, Lookups};
 use hotshard_format::time::REQUEST_LIMIT;
+use hotshard_wire::prefetch::{claim, prefetch_each, prefetch_span};
+use hotshard_wire::ring::Ring;
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
 use super::Plan;
+use super::tape::{Request, Sort, Tape};
 use super::ticks::{Tick, Ticks};
 use crate::check::{Event, Floor, Judge, Seen, Ticket, Wrong, Wrongs};
 use crate::target::Target;
@@ -23,6 +25,8 @@ use crate::traffic::{Arrivals, Heat, Kind, Pick};
 const MOST_UNDER_WAY: usize = 1 << 19;
 /// Requests started in one turn, so that a backlog does not keep answers waiting.
 const MOST_IN_A_TURN: usize = 64;
+/// So many values are compared with most of the bytes that all are cut from.
+const MANY_VALUES: usize = 32;
 const MOST_EVENTS: usize = 1 << 20;
 /// How long after the last start a request may still end.
 const DRAIN_NANOS: u64 = 3_000_000_000;
@@ -57,21 +61,8 @@ pub struct Run<'a> {
     pub ended: Sender<Tick>,
 }
 
-/// The keys of an auction, each with its floor once it has started.
-#[derive(Default)]
-struct Asked {
-    picks: Vec<Pick>,
-    floors: Vec<Floor>,
-}
-
-/// A request that is due and has not started.
-enum Drawn {
-    Auction(Asked),
-    Update(Pick),
-    /// An auction that has lost half of its time already. Dropping it costs next to nothing, so a
-    /// generator that is behind still gives the store the others in good time.
-    Overdue,
-}
+/// The keys of an auction, each with its floor.
+type Asked = Vec<(Pick, Floor)>;
 
 /// A request under way, with its intended start.
 struct Flight {
@@ -88,14 +79,11 @@ enum Cargo {
 /// Times are nanoseconds from the run's start.
 struct Loop<'a, T> {
     target: &'a mut T,
-    run: Run<'a>,
+    plan: &'a Plan,
+    start: Instant,
+    judge: &'a mut Judge,
     ticks: Ticks,
-    /// All that are due are drawn before any starts, so that their ledger words load side by side.
-    drawn: Vec<(u64, Drawn)>,
-    /// When the next request that is not drawn yet is to start.
-    next_at: u64,
-    shifts_passed: usize,
-    flights: Slab<Flight>,
+    flights: Ring<Flight>,
     keys_under_way: usize,
     spare_asked: Vec<Asked>,
     spare_lookups: Vec<Lookups>,
@@ -103,24 +91,24 @@ struct Loop<'a, T> {
 }
 
 impl<'a> Run<'a> {
-    pub fn offer(mut self, target: &'a mut impl Target) -> Offered {
+    pub fn offer(self, target: &'a mut impl Target) -> Offered {
         // Without this a sleep overshoots by a further 50 µs. It is only slower if refused.
         let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
         hotshard_link::ask_for_short_slices();
+        let Self { plan, start, heats, arrivals, judge, ended } = self;
         let mut state = Loop {
             target,
-            ticks: Ticks::new(self.ended.clone()),
-            next_at: self.arrivals.next_time(),
-            run: self,
-            drawn: Vec::new(),
-            shifts_passed: 0,
-            flights: Slab::new(),
+            plan,
+            start,
+            judge,
+            ticks: Ticks::new(ended),
+            flights: Ring::default(),
             keys_under_way: 0,
             spare_asked: Vec::new(),
             spare_lookups: Vec::new(),
             found: Offered::default(),
         };
-        state.go();
+        state.go(&mut Tape::new(plan, heats, arrivals));
         Offered { complaint: state.target.complaint(), ..state.found }
     }
 }
@@ -128,26 +116,29 @@ impl<'a> Run<'a> {
 impl<T: Target> Loop<'_, T> {
     #[inline]
     fn now(&self) -> u64 {
-        self.run.start.elapsed().as_nanos() as u64
+        self.start.elapsed().as_nanos() as u64
     }
 
-    fn go(&mut self) {
-        let end = u64::from(self.run.plan.measured.end) * Ticks::NANOS;
-        let cadence = self.run.plan.cadence.as_nanos() as u64;
+    fn go(&mut self, tape: &mut Tape<'_>) {
+        let end = u64::from(self.plan.measured.end) * Ticks::NANOS;
+        let cadence = self.plan.cadence.as_nanos() as u64;
         let mut ended = Vec::new();
-        std::thread::sleep(self.run.start - Instant::now());
+        std::thread::sleep(self.start - Instant::now());
         let (mut last_turn, mut now) = (0, self.now());
-        while self.next_at < end
+        while tape.next_at() < end
             || now < end
             || (!self.flights.is_empty() && now < end + DRAIN_NANOS)
         {
-            let started = self.start_due(now, end);
+            // Answers come first, so that new requests get memory that has just been in use.
+            tape.prefetch();
+            self.target.collect(&mut ended);
+            let collected = self.finish_all(&mut ended);
+            let started = self.start_due(tape, now);
             self.target.turn(&mut ended);
-            let worked = started > 0 || !ended.is_empty();
-            self.finish_all(&mut ended);
-            self.ticks.close_before(now.min(self.next_at));
+            let worked = collected + started + self.finish_all(&mut ended) > 0;
+            self.ticks.close_before(now.min(tape.next_at()));
             let left = |until: u64| Duration::from_nanos(until.saturating_sub(self.now()));
-            let due = self.next_wake(end).min((now + 1).next_multiple_of(Ticks::NANOS));
+            let due = self.next_wake(tape, end).min((now + 1).next_multiple_of(Ticks::NANOS));
             let is_dense = due < now + cadence || now < last_turn + cadence;
             if !(worked && is_dense) {
                 self.target.sleep(left(due));
@@ -159,7 +150,7 @@ impl<T: Target> Loop<'_, T> {
         }
         self.finish_all(&mut ended);
         now = self.now();
-        for Flight { at, cargo } in self.flights.drain() {
+        for (_, &Flight { at, ref cargo }) in self.flights.iter() {
             let (tick, auction) = (self.ticks.at(at), matches!(cargo, Cargo::Auction(_)));
             tick.counts.unknown_updates += u64::from(!auction);
             tick.end(auction, now - at, true);
@@ -167,135 +158,136 @@ impl<T: Target> Loop<'_, T> {
         self.ticks.close_before(now);
     }
 
-    /// When the requests that are not drawn yet need a turn.
-    fn next_wake(&self, end: u64) -> u64 {
-        let Plan { cadence, limits, .. } = self.run.plan;
-        let patience = cadence.as_nanos() as f64 * limits.update_ms / limits.auction_ms;
-        match self.run.arrivals.auction_after_update() {
-            _ if self.next_at >= end => u64::MAX,
-            Some(auction) => auction.min(self.next_at + patience as u64),
-            None => self.next_at,
+    /// When the requests that have not started need a turn.
+    fn next_wake(&self, tape: &Tape<'_>, end: u64) -> u64 {
+        let Plan { cadence, limits, .. } = self.plan;
+        let patience = cadence.as_nanos() as u64 as f64 * limits.update_ms / limits.auction_ms;
+        match tape.next_at() {
+            at if at < end => tape.next_auction(at + patience as u64),
+            _ => u64::MAX,
         }
     }
 
     /// Returns how many requests it started.
-    fn start_due(&mut self, now: u64, end: u64) -> usize {
-        let mut drawn = std::mem::take(&mut self.drawn);
-        while self.next_at <= now.min(end - 1) && drawn.len() < MOST_IN_A_TURN {
-            drawn.push((self.next_at, self.draw(now)));
-            self.next_at = self.run.arrivals.next_time();
-        }
-        let count = drawn.len();
-        drawn.drain(..).for_each(|(at, request)| self.start(now, at, request));
-        self.drawn = drawn;
-        count
+    #[inline(never)]
+    fn start_due(&mut self, tape: &mut Tape<'_>, now: u64) -> usize {
+        let due = tape.take_due(now, MOST_IN_A_TURN, self.judge.ledger());
+        let updates =
+            due.clone().filter(|(it, _)| it.sort == Sort::Update).map(|(_, it)| it[0].key);
+        self.judge.prefetch_puts(updates.filter(|key| key.kind != Kind::Budget).map(|key| key.id));
+        due.fold(0, |count, (request, picks)| {
+            self.start(now, request, picks);
+            count + 1
+        })
     }
 
     #[inline]
-    fn draw(&mut self, now: u64) -> Drawn {
-        let (tick, shifts) = (self.next_at / Ticks::NANOS, &self.run.plan.shifts);
-        while shifts.get(self.shifts_passed).is_some_and(|&shift| u64::from(shift) <= tick) {
-            self.shifts_passed += 1;
-        }
-        let (heat, ledger) = (self.run.heats[self.shifts_passed].wait(), self.run.judge.ledger());
-        if let Some(pick) = self.run.arrivals.next_update(heat) {
-            ledger.claim(pick.key);
-            return Drawn::Update(pick);
-        }
-        if Duration::from_nanos(now - self.next_at) > self.run.plan.deadline / 2 {
-            return Drawn::Overdue;
-        }
-        let mut asked = self.spare_asked.pop().unwrap_or_default();
-        asked.picks.clear();
-        self.run.arrivals.next_auction(heat, &mut asked.picks);
-        asked.picks.iter().for_each(|pick| ledger.prefetch(pick.key));
-        Drawn::Auction(asked)
-    }
-
-    #[inline]
-    fn start(&mut self, now: u64, at: u64, request: Drawn) {
+    fn start(&mut self, now: u64, Request { at, sort, .. }: Request, picks: &[Pick]) {
         self.ticks.at(at).under_way += 1;
-        let (late, plan) = (Duration::from_nanos(now - at), self.run.plan);
+        let (late, plan) = (Duration::from_nanos(now - at), self.plan);
         let has_room = self.keys_under_way < MOST_UNDER_WAY;
-        match request {
-            Drawn::Auction(mut asked) if has_room => {
+        match sort {
+            Sort::Auction if has_room => {
                 let mut lookups = self.spare_lookups.pop().unwrap_or_default();
-                for pick in &asked.picks {
-                    lookups.push(&pick.key.name()).expect("the workload's batch was checked");
-                }
-                asked.floors.clear();
-                asked.floors.extend(asked.picks.iter().map(|pick| self.run.judge.floor(pick.key)));
-                self.keys_under_way += asked.picks.len();
+                let names = picks.iter().map(|pick| pick.key.name());
+                lookups.push_all(names).expect("the workload's batch was checked");
+                let mut asked = self.spare_asked.pop().unwrap_or_default();
+                asked.clear();
+                asked.extend(picks.iter().map(|&pick| (pick, self.judge.floor(pick.key))));
+                self.keys_under_way += picks.len();
                 // The store must leave time for the answer to be collected.
                 let left = plan.deadline.saturating_sub(late + plan.cadence);
-                let token = self.flights.insert(Flight { at, cargo: Cargo::Auction(asked) });
-                self.target.submit(token as u64, Job::Lookups(lookups), left);
+                let token = self.flights.add(Flight { at, cargo: Cargo::Auction(asked) });
+                self.target.submit(token, Job::Lookups(lookups), left);
             }
-            Drawn::Update(pick) if has_room && late < REQUEST_LIMIT => {
-                let judge = &mut *self.run.judge;
-                let (ticket, job) =
+            Sort::Update if has_room && late < REQUEST_LIMIT => {
+                let (judge, pick) = (&mut *self.judge, picks[0]);
+                let (ticket, write) =
                     if pick.deletes { judge.begin_delete(pick.key) } else { judge.begin(pick.key) };
                 self.keys_under_way += 1;
                 let token =
-                    self.flights.insert(Flight { at, cargo: Cargo::Update(ticket, pick, now) });
-                self.target.submit(token as u64, job, REQUEST_LIMIT);
+                    self.flights.add(Flight { at, cargo: Cargo::Update(ticket, pick, now) });
+                if let Some(write) = self.target.write(token, &pick.key.name(), write) {
+                    judge.recycle(write);
+                }
             }
-            unsent => {
+            _ => {
                 let tick = self.ticks.at(at);
                 tick.counts.unsent += 1;
-                tick.end(!matches!(unsent, Drawn::Update(_)), now - at, true);
+                tick.end(sort != Sort::Update, now - at, true);
             }
         }
     }
 
-    fn finish_all(&mut self, ended: &mut Vec<(u64, Done)>) {
-        let now = self.now();
-        // Another core wrote the answers. Each step asks for what the next one needs.
-        for (token, done) in &*ended {
-            if let Cargo::Update(ticket, ..) = &self.flights[*token as usize].cargo {
-                self.run.judge.ledger().claim(ticket.key);
-            } else if let Done::Lookups(lookups) = done {
-                lookups.prefetch_states();
+    /// Returns how many requests it finished.
+    #[inline(never)]
+    fn finish_all(&mut self, ended: &mut Vec<(u64, Done)>) -> usize {
+        let Some(now) = ended.first().map(|_| self.now()) else { return 0 };
+        let (count, mut left) = (ended.len(), ended.drain(..));
+        while left.len() > 0 {
+            let part = left.len().min(MOST_IN_A_TURN);
+            self.prefetch(&left.as_slice()[..part]);
+            for behind in (0..part).rev() {
+                let (token, done) = left.next().expect("it was counted");
+                if matches!(done, Done::Lookups(_)) {
+                    batches(&left.as_slice()[..behind]).take(1).for_each(Lookups::prefetch_answers);
+                }
+                self.finish(token, done, now);
             }
         }
-        let mut loading = None;
-        for (token, done) in ended.drain(..) {
-            let loaded = match &done {
-                Done::Lookups(lookups) => {
-                    lookups.prefetch_answers();
-                    loading.replace((token, done))
-                }
-                _ => Some((token, done)),
-            };
-            loaded.into_iter().for_each(|end| self.finish(end, now));
+        count
+    }
+
+    /// Another core wrote the answers, and all else has left the caches. Each pass asks for what the next needs.
+    #[inline]
+    fn prefetch(&self, ended: &[(u64, Done)]) {
+        ended.iter().for_each(|(token, _)| self.flights.prefetch(*token));
+        batches(ended).for_each(Lookups::prefetch_head);
+        if batches(ended).map(Lookups::len).sum::<usize>() >= MANY_VALUES {
+            self.judge.prefetch_values();
         }
-        loading.into_iter().for_each(|end| self.finish(end, now));
+        prefetch_each(batches(ended).map(Lookups::landmarks));
+        let ledger = self.judge.ledger();
+        let cargoes = || ended.iter().filter_map(|it| self.flights.get(it.0)).map(|it| &it.cargo);
+        prefetch_each(cargoes().map(|cargo| match cargo {
+            Cargo::Auction(asked) => [asked.as_ptr().cast()],
+            Cargo::Update(ticket, ..) => [ledger.address(ticket.key)],
+        }));
+        cargoes().for_each(|cargo| match cargo {
+            Cargo::Auction(asked) => {
+                prefetch_span(asked.as_ptr().cast(), size_of_val(&asked[..]).min(1024));
+            }
+            Cargo::Update(ticket, ..) => claim(ledger.address(ticket.key), 1),
+        });
+        batches(ended).for_each(Lookups::prefetch_states);
+        batches(ended).take(1).for_each(Lookups::prefetch_answers);
     }
 
     #[inline]
-    fn finish(&mut self, (token, done): (u64, Done), now: u64) {
-        let Flight { at, cargo } = self.flights.remove(token as usize);
+    fn finish(&mut self, token: u64, done: Done, now: u64) {
+        let Flight { at, cargo } = self.flights.remove(token).expect("a request ends once");
         match (cargo, done) {
             (Cargo::Auction(asked), Done::Lookups(mut lookups)) => {
-                let mut answered = 0;
-                for (index, (&pick, &floor)) in asked.picks.iter().zip(&asked.floors).enumerate() {
-                    let verdict = self.run.judge.read(pick.key, floor, lookups.content(index));
+                let is_hot = |pick: Pick| u64::from(pick.hot & (pick.key.kind == Kind::Feature));
+                let (mut answered, mut hot) = (0, 0);
+                for (index, &(pick, floor)) in asked.iter().enumerate() {
+                    let verdict = self.judge.read(pick.key, floor, lookups.content(index));
                     answered += usize::from(self.enter(pick, verdict, at, None));
+                    hot += is_hot(pick);
                 }
-                let is_hot = |pick: &&Pick| pick.hot & (pick.key.kind == Kind::Feature);
-                let copied = lookups.copied().map(|index| &asked.picks[index]);
-                let counts = &mut self.ticks.at(at).counts;
-                counts.hot_features += asked.picks.iter().filter(is_hot).count() as u64;
-                counts.hot_features_local += copied.filter(is_hot).count() as u64;
-                self.ticks.at(at).end(true, now - at, answered < asked.picks.len());
+                let tick = self.ticks.at(at);
+                tick.counts.hot_features += hot;
+                tick.counts.hot_features_local +=
+                    lookups.copied().map(|index| is_hot(asked[index].0)).sum::<u64>();
+                tick.end(true, now - at, answered < asked.len());
                 self.ticks.at(now).counts.lookups_answered += answered as u64;
-                self.keys_under_way -= asked.picks.len();
+                self.keys_under_way -= asked.len();
                 self.spare_asked.push(asked);
                 lookups.clear();
                 self.spare_lookups.push(lookups);
             }
             (Cargo::Update(ticket, pick, began), Done::Write(end)) => {
-                let verdict = self.run.judge.end(ticket, &end);
+                let verdict = self.judge.end(ticket, &end);
                 let acknowledged = self.enter(pick, verdict, began, Some(now));
                 self.ticks.at(at).end(false, now - at, !acknowledged);
                 self.ticks.at(at).counts.unknown_updates += u64::from(end == Err(Error::Unknown));
@@ -307,7 +299,7 @@ impl<T: Target> Loop<'_, T> {
     }
 
     /// Keeps what the report needs of a verdict. Says whether it was a right answer.
-    #[inline]
+    #[inline(always)]
     fn enter(
         &mut self,
         pick: Pick,
@@ -320,12 +312,17 @@ impl<T: Target> Loop<'_, T> {
         else {
             return false;
         };
-        if pick.sampled && !self.run.judge.ledger().is_complete() && events.len() < MOST_EVENTS {
+        if pick.sampled && !self.judge.ledger().is_complete() && events.len() < MOST_EVENTS {
             let acknowledged = acknowledged.map(|nanos| nanos.div_ceil(1000));
             events.push(Event { key: pick.key, seen, began: began / 1000, acknowledged });
         }
         true
     }
+}
+
+#[inline]
+fn batches(ended: &[(u64, Done)]) -> impl Iterator<Item = &Lookups> {
+    ended.iter().filter_map(|(_, done)| if let Done::Lookups(it) = done { Some(it) } else { None })
 }
 
 #[cfg(test)]

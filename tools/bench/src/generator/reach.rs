@@ -16,7 +16,7 @@ macro_rules! with_target {
     ($reach:expr, $may_drive:expr, |$target:ident| $body:expr) => {
         match $reach {
             Reach::Library(store, caller) => {
-                let $target = &mut Embedded::new(store, $may_drive && *caller == Caller::Drive);
+                let $target = &mut Embedded::new(store, *caller, $may_drive);
                 $body
             }
             Reach::Resp(endpoints) => {
@@ -56,7 +56,7 @@ impl Reach {
                 with(Callers::new(store, Tasks::new()?), run, sampled)
             }
             Self::Library(store, caller) => {
-                with(Embedded::new(store, *caller == Caller::Drive && nth == 0), run, sampled)
+                with(Embedded::new(store, *caller, nth == 0), run, sampled)
             }
             Self::Resp(endpoints) => {
                 let mut target = Resp::connect(endpoints)?;

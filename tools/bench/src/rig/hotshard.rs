@@ -86,7 +86,7 @@ pub fn spec(
     // Each round waits for its slowest server, so none should wait behind a node's turn.
     let apart =
         shape.server_cores.unwrap_or(shape.memory_servers.min(cores.all().len() as u32 / 5));
-    let apart = Some(apart).filter(|count| *count > 0 && !cores.pinned && worker.is_some());
+    let apart = Some(apart).filter(|count| *count > 0 && !cores.pinned);
     let apart = apart.map(|count| cores.set_apart(count)).transpose()?;
     let heavy = spec.nodes - few_stewards(shape).unwrap_or(shape.stewards as usize);
     let mut groups = Vec::new();
@@ -115,11 +115,13 @@ pub fn spec(
             None => cores.take(1, Load::Usual),
         };
     }
+    if shape.ledger {
+        spec.ledger.push("budgets:".to_owned());
+        spec.setup(Role::Ledger, 0).cpus = cores.take(1, Load::Usual);
+    }
     for coordinator in 0..COORDINATORS {
         spec.setup(Role::Coordinator, coordinator).cpus = cores.spare();
     }
-    spec.ledger.extend(shape.ledger.then(|| "budgets:".to_owned()));
-    spec.setup(Role::Ledger, 0).cpus = cores.spare();
     if let Some(line) = worker {
         let generators = shape.nodes as usize;
         spec.node_command = Some(Arc::new(move |slot| {

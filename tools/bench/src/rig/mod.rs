@@ -18,6 +18,7 @@ use hotshard_cluster::{Cluster, Role};
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::access::even_shares;
 use crate::args::{Bench, Via};
 use crate::check::{Ledger, SharedFile};
 use crate::generator::{Dataset, Route, Setup};
@@ -96,14 +97,20 @@ impl Rig {
         let mut children = Children::default();
         let in_cluster = embedded && !args.access.is_given();
         let each = if embedded { args.shape.node_cores } else { dataset.threads };
-        for index in (0..generators).filter(|_| !in_cluster) {
-            let line = [muster.command()?, vec![index.to_string()]].concat();
-            let log = logs.path.join(format!("generator-{index}.log"));
-            children.start(&line, &cores.take(each, Load::Usual), &log)?;
-        }
+        let apart = if in_cluster { 0 } else { generators as usize };
+        // The store takes all cores that are left. If they are shared, its busier processes choose first.
+        let first = if cores.pinned { apart } else { 0 };
+        let own = Vec::from_iter((0..first).map(|_| cores.take(each, Load::Usual)));
         let worker = in_cluster.then(|| muster.command()).transpose()?;
         let store =
             Servers::start(args, &dataset, &logs.path, &mut cores, worker, &mut conditions)?;
+        for index in 0..apart {
+            let line = [muster.command()?, vec![index.to_string()]].concat();
+            let log = logs.path.join(format!("generator-{index}.log"));
+            let cpus = own.get(index).cloned().or_else(|| store.beside_node(args, index, apart));
+            children.start(&line, &cpus.unwrap_or_else(|| cores.take(each, Load::Usual)), &log)?;
+        }
+        let pins = store.unpin_memory_servers(cores.all())?;
         machine::pin(&cores.spare())?;
 
         let (crew, ledger) = (muster.gather(generators)?, SharedFile::new()?);
@@ -122,6 +129,7 @@ impl Rig {
             logs,
         };
         rig.guarded(|rig| rig.prepare(&routes, &path))?;
+        pins.iter().try_for_each(|(pid, cpus)| machine::pin_process(*pid, cpus))?;
         Ok(rig)
     }
 
@@ -215,6 +223,23 @@ impl Servers {
         Ok(Self::Hotshard(Box::new(start(spec)?)))
     }
 
+    /// The CPUs of a generator's node, if it has only one. A bidder's node is on the bidder's host.
+    fn beside_node(&self, args: &Bench, index: usize, generators: usize) -> Option<Vec<usize>> {
+        let Self::Hotshard(cluster) = self else { return None };
+        let nodes = Vec::from_iter(0..args.shape.nodes as usize);
+        let [node] = even_shares(&nodes, generators).nth(index)?[..] else { return None };
+        Some(cluster.cpus(Role::Node, node))
+    }
+
+    /// Memory servers that share a core would take their memory in turn. Returns the cores that each had.
+    fn unpin_memory_servers(&self, all: &[usize]) -> Result<Vec<(u32, Vec<usize>)>> {
+        let Self::Hotshard(cluster) = self else { return Ok(Vec::new()) };
+        let servers = cluster.manifest().of(Role::MemoryServer);
+        let pins = Vec::from_iter(servers.map(|it| (it.pid, cluster.cpus(it.role, it.index))));
+        pins.iter().try_for_each(|(pid, _)| machine::pin_process(*pid, all))?;
+        Ok(pins)
+    }
+
     fn routes(&self, args: &Bench, dataset: &Dataset, limits: &Limits) -> Result<Vec<Route>> {
         let access = &args.access;
         match self {
@@ -260,7 +285,8 @@ impl Servers {
 
 fn cores_wanted(args: &Bench, dataset: &Dataset) -> u32 {
     let shape = &args.shape;
-    let cluster = shape.memory_servers + hotshard::group_cores(shape, dataset).iter().sum::<u32>();
+    let nodes: u32 = hotshard::group_cores(shape, dataset).iter().sum();
+    let cluster = shape.memory_servers + nodes + u32::from(shape.ledger);
     match (args.access.via, args.access.is_given()) {
         (Via::Library, false) => cluster,
         (Via::Library, true) => dataset.generators * shape.node_cores,

@@ -13,7 +13,7 @@ use super::Target;
 /// The name of the threads that call the store.
 const THREAD: &str = "caller";
 /// With this many threads busy, calls wait for one of them.
-const MOST_THREADS: usize = 512;
+const MOST_THREADS: usize = 128;
 
 type Call = (u64, Job, Duration);
 type End = (u64, Done);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags};
@@ -55,11 +55,16 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(address: &str, gather: Duration, confirms: bool) -> io::Result<Self> {
-        let stream = TcpStream::connect(address)?;
+        let connect = |address: SocketAddr| {
+            let socket = hotshard_link::unpaced_socket(address)?;
+            socket.connect(&address.into()).map(|()| TcpStream::from(socket))
+        };
+        let mut stream = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in address.to_socket_addrs()? {
+            stream = stream.or_else(|_: io::Error| connect(address));
+        }
+        let stream = stream?;
         stream.set_nodelay(true)?;
-        // As the servers' sockets have it. BBR, where it is the default, would pace requests out.
-        // A host that disallows Reno only leaves it slower.
-        _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         stream.set_nonblocking(true)?;
         Ok(Self {
             stream: Some(stream),

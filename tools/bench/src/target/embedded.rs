@@ -6,7 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hotshard_client::{Config, Done, Job, Pipeline, Secret, Store, Tuning, less_hand_back};
+use hotshard_client::{
+    Config, Done, Job, Pipeline, REQUEST_LIMIT, Secret, Store, Tuning, Write, less_hand_back,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Target;
@@ -16,8 +18,10 @@ use crate::args::LookupRoute;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Caller {
-    /// A Pipeline, with the node on its own threads
+    /// A Pipeline that calls wait, and so lets the library choose the node's thread
     Pipeline,
+    /// A Pipeline that calls arm, with the node on its own thread
+    Arm,
     /// A Pipeline whose thread does the node's work too
     Drive,
     /// Store::get_many and Store::write from ordinary threads, which wait for the answers
@@ -43,14 +47,12 @@ pub struct NodeSetup {
     pub bulk_bytes_per_second: Option<u64>,
     pub gather: Duration,
     pub route: LookupRoute,
-    /// Without one, a process with a single core drives and any other has a pipeline.
     pub caller: Option<Caller>,
 }
 
 impl NodeSetup {
     pub fn caller(&self) -> Caller {
-        let one_core = thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
-        self.caller.unwrap_or(if one_core { Caller::Drive } else { Caller::Pipeline })
+        self.caller.unwrap_or(Caller::Pipeline)
     }
 
     /// Joins, and waits until the node serves.
@@ -85,15 +87,15 @@ impl NodeSetup {
 
 pub struct Embedded {
     pipeline: Pipeline,
-    /// This thread does the node's work too.
-    drives: bool,
+    caller: Caller,
 }
 
 impl Embedded {
     /// For use on the calling thread.
-    pub fn new(store: &Store, drives: bool) -> Self {
-        let caller = thread::current();
-        Self { pipeline: store.pipeline(move || caller.unpark()), drives }
+    pub fn new(store: &Store, caller: Caller, may_drive: bool) -> Self {
+        let caller = if caller == Caller::Drive && !may_drive { Caller::Arm } else { caller };
+        let thread = thread::current();
+        Self { pipeline: store.pipeline(move || thread.unpark()), caller }
     }
 }
 
@@ -105,30 +107,48 @@ impl Target for Embedded {
     }
 
     #[inline]
+    fn write(&mut self, token: u64, key: &[u8], write: Write) -> Option<Write> {
+        self.pipeline.write(token, key, &write, REQUEST_LIMIT);
+        Some(write)
+    }
+
+    #[inline]
+    fn collect(&mut self, ended: &mut Vec<(u64, Done)>) {
+        self.pipeline.drain(ended);
+    }
+
+    #[inline]
     fn turn(&mut self, ended: &mut Vec<(u64, Done)>) {
-        match self.drives {
-            true => self.pipeline.drive(Duration::ZERO),
-            false => self.pipeline.flush(),
+        match self.caller {
+            Caller::Pipeline => self.pipeline.wait(Duration::ZERO),
+            Caller::Drive => self.pipeline.drive(Duration::ZERO),
+            _ => self.pipeline.flush(),
         }
         self.pipeline.drain(ended);
     }
 
     fn sleep(&mut self, most: Duration) {
-        if self.drives {
-            self.pipeline.drive(most);
-        } else if self.pipeline.arm() {
-            thread::park_timeout(most);
+        match self.caller {
+            Caller::Pipeline => self.pipeline.wait(most),
+            Caller::Drive => self.pipeline.drive(most),
+            _ if self.pipeline.arm() => thread::park_timeout(most),
+            _ => {}
         }
     }
 
     fn nap(&mut self, span: Duration, ended: &mut Vec<(u64, Done)>) {
-        if !self.drives {
-            return thread::sleep(span);
-        }
         let until = Instant::now() + span;
         while let Some(left) = until.checked_duration_since(Instant::now()) {
-            self.pipeline.drive(left);
+            match self.caller {
+                Caller::Pipeline => self.pipeline.pause(left),
+                Caller::Drive => self.pipeline.drive(left),
+                _ => return thread::sleep(left),
+            }
+            let before = ended.len();
             self.pipeline.drain(ended);
+            if ended[before..].iter().any(|(_, done)| matches!(done, Done::Lookups(_))) {
+                return;
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ mod sink;
 
 use std::time::Duration;
 
-use hotshard_client::{Done, Job};
+use hotshard_client::{Done, Job, REQUEST_LIMIT, Write};
 
 pub use callers::{Callers, Tasks, Threads};
 pub use embedded::{Caller, Embedded, NodeSetup};
@@ -19,13 +19,22 @@ pub use resp::{Endpoints, Resp, SLOTS};
 pub trait Target {
     fn submit(&mut self, token: u64, job: Job, within: Duration);
 
+    /// Submits a write that may take as long as any request. Gives it back if it has been copied.
+    fn write(&mut self, token: u64, key: &[u8], write: Write) -> Option<Write> {
+        self.submit(token, Job::Write { key: key.to_vec(), write }, REQUEST_LIMIT);
+        None
+    }
+
+    /// Adds to `ended` the requests that are known to have ended, without a system call.
+    fn collect(&mut self, _ended: &mut Vec<(u64, Done)>) {}
+
     /// Sends what is due, and adds the requests that have ended to `ended`.
     fn turn(&mut self, ended: &mut Vec<(u64, Done)>);
 
     /// Returns when there is something to do, or after about `most`.
     fn sleep(&mut self, most: Duration);
 
-    /// Lets all of `span` pass, whatever ends meanwhile.
+    /// Lets `span` pass, and wakes for no answer. If this thread has read an auction's anyway, it returns then.
     fn nap(&mut self, span: Duration, _ended: &mut Vec<(u64, Done)>) {
         std::thread::sleep(span);
     }

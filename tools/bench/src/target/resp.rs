@@ -128,7 +128,7 @@ impl Resp {
     }
 
     #[inline]
-    fn write(&mut self, token: u64, key: &[u8], write: &Write) {
+    fn queue_write(&mut self, token: u64, key: &[u8], write: &Write) {
         let at = self.route(key) + 1;
         let connection = &mut self.connections[at];
         match write {
@@ -204,9 +204,16 @@ impl Target for Resp {
         self.submitted += 1;
         match job {
             Job::Lookups(lookups) => self.look_up(token, lookups, within),
-            Job::Write { key, write } => self.write(token, &key, &write),
+            Job::Write { key, write } => self.queue_write(token, &key, &write),
             job => unreachable!("the generator made {job:?}"),
         }
+    }
+
+    #[inline]
+    fn write(&mut self, token: u64, key: &[u8], write: Write) -> Option<Write> {
+        self.submitted += 1;
+        self.queue_write(token, key, &write);
+        Some(write)
     }
 
     fn turn(&mut self, ended: &mut Vec<(u64, Done)>) {

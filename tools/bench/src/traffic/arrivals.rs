@@ -1,8 +1,7 @@
 //! One generator's Poisson streams of auctions and of updates.
 
-use rand::distr::Bernoulli;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Exp1;
 
 use super::zipf::Zipf;
@@ -24,11 +23,26 @@ pub struct Pick {
     pub deletes: bool,
 }
 
+/// A probability, in 63 bits. Unlike rand's `Bernoulli` it is always inlined, and most draws are of this sort.
+#[derive(Clone, Copy)]
+struct Chance(u64);
+
+impl Chance {
+    fn new(share: f64) -> Self {
+        Self((share * 2f64.powi(63)) as u64)
+    }
+
+    #[inline(always)]
+    fn comes(self, rng: &mut Xoshiro256PlusPlus) -> bool {
+        rng.next_u64() >> 1 < self.0
+    }
+}
+
 #[derive(Clone, Copy)]
 struct FleetingChances {
-    lookup: Bernoulli,
-    update: Bernoulli,
-    delete: Bernoulli,
+    lookup: Chance,
+    update: Chance,
+    delete: Chance,
 }
 
 struct Stream {
@@ -60,12 +74,12 @@ pub struct Arrivals {
     updates: Stream,
     /// What the last time that was given out is for.
     is_update: bool,
-    hot: Bernoulli,
-    increment: Bernoulli,
-    absent: Bernoulli,
+    hot: Chance,
+    increment: Chance,
+    absent: Chance,
     fleeting: Option<FleetingChances>,
     /// Whether to insist on a hot shard. The other draws land on hot shards too, by chance.
-    hot_shard: Option<Bernoulli>,
+    hot_shard: Option<Chance>,
     hot_budgets: Zipf,
     hot_features: Zipf,
     cold_features: Option<Zipf>,
@@ -79,7 +93,7 @@ impl Arrivals {
         profile: Profile,
         seed: u64,
     ) -> Self {
-        let chance = |share| Bernoulli::new(share).expect("the workload's shares were checked");
+        let chance = Chance::new;
         let auctions = lookups_per_s / f64::from(workload.batch_keys());
         let updates = lookups_per_s * workload.updates_per_lookup;
         let hot = workload.hot_keys;
@@ -131,9 +145,9 @@ impl Arrivals {
     #[inline]
     pub fn next_update(&mut self, heat: &Heat) -> Option<Pick> {
         self.is_update.then(|| {
-            if !self.rng.sample(self.hot) {
+            if !self.hot.comes(&mut self.rng) {
                 self.cold_update(heat)
-            } else if self.rng.sample(self.increment) {
+            } else if self.increment.comes(&mut self.rng) {
                 self.ranked(Kind::Budget, heat)
             } else {
                 self.ranked(Kind::Feature, heat)
@@ -143,9 +157,9 @@ impl Arrivals {
 
     #[inline]
     fn cold_update(&mut self, heat: &Heat) -> Pick {
-        match self.fleeting.filter(|chances| self.rng.sample(chances.update)) {
+        match self.fleeting.filter(|chances| chances.update.comes(&mut self.rng)) {
             Some(it) => {
-                Pick { deletes: self.rng.sample(it.delete), ..self.cold(Kind::Fleeting, heat) }
+                Pick { deletes: it.delete.comes(&mut self.rng), ..self.cold(Kind::Fleeting, heat) }
             }
             None => self.cold(Kind::Feature, heat),
         }
@@ -168,7 +182,8 @@ impl Arrivals {
     /// and then each sort of key has a loop of its own.
     #[inline]
     fn fill(&mut self, picks: &mut [Pick], kind: Kind, heat: &Heat) {
-        let hot = picks.iter().fold(0, |bits, _| bits << 1 | u64::from(self.rng.sample(self.hot)));
+        let hot =
+            picks.iter().fold(0, |bits, _| bits << 1 | u64::from(self.hot.comes(&mut self.rng)));
         for place in ones(hot ^ u64::MAX >> (u64::BITS as usize - picks.len())) {
             let kind = if kind == Kind::Feature { self.cold_feature() } else { kind };
             picks[place] = self.cold(kind, heat);
@@ -177,15 +192,15 @@ impl Arrivals {
     }
 
     /// What a lookup of a feature outside the hot set asks for.
-    #[inline]
+    #[inline(always)]
     fn cold_feature(&mut self) -> Kind {
-        if self.fleeting.is_some_and(|chances| self.rng.sample(chances.lookup)) {
+        if self.fleeting.is_some_and(|chances| chances.lookup.comes(&mut self.rng)) {
             return Kind::Fleeting;
         }
-        if self.rng.sample(self.absent) { Kind::Missing } else { Kind::Feature }
+        if self.absent.comes(&mut self.rng) { Kind::Missing } else { Kind::Feature }
     }
 
-    #[inline]
+    #[inline(always)]
     fn ranked(&mut self, kind: Kind, heat: &Heat) -> Pick {
         let (ranks, ids) = match kind {
             Kind::Budget => (&mut self.hot_budgets, &heat.budgets),
@@ -196,10 +211,10 @@ impl Arrivals {
         Pick { key: Key { kind, id: ids[rank as usize] }, hot: true, sampled, deletes: false }
     }
 
-    #[inline]
+    #[inline(always)]
     fn cold(&mut self, kind: Kind, heat: &Heat) -> Pick {
         let mut pick = self.anywhere(kind);
-        if self.hot_shard.is_some_and(|insist| self.rng.sample(insist)) {
+        if self.hot_shard.is_some_and(|insist| insist.comes(&mut self.rng)) {
             for _ in 0..ATTEMPTS {
                 if heat.in_hot_shard(pick.key) {
                     break;
@@ -210,7 +225,7 @@ impl Arrivals {
         pick
     }
 
-    #[inline]
+    #[inline(always)]
     fn anywhere(&mut self, kind: Kind) -> Pick {
         let count = self.space.count(kind);
         let (id, position) = match &mut self.cold_features {

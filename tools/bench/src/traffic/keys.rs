@@ -35,10 +35,8 @@ impl Key {
         nibbles = (nibbles | nibbles << 4) & (15 * ONES);
         let letters = ((nibbles + 6 * ONES) >> 4) & ONES;
         let digits = nibbles + u64::from(b'0') * ONES + letters * u64::from(b'a' - b'9' - 1);
-        let mut name = [0; KEY_BYTES];
-        name[..8].copy_from_slice(&PREFIXES[self.kind as usize]);
-        name[8..].copy_from_slice(&digits.to_be_bytes());
-        name
+        let prefix = u64::from_be_bytes(PREFIXES[self.kind as usize]);
+        (u128::from(prefix) << 64 | u128::from(digits)).to_be_bytes()
     }
 
     /// Whether a name is that of a feature, be it one that does not exist.

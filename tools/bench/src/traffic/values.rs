@@ -6,6 +6,7 @@
 //! first field and the cut in equal pieces in the others.
 
 use hotshard_client::{Content, Fields, FieldsBuf, Kind, MAX_VALUE};
+use hotshard_wire::prefetch::prefetch_span;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
@@ -26,8 +27,8 @@ const LENGTHS: usize = 1 << 12;
 const TAILED_LENGTHS: usize = 1 << 16;
 /// It leaves room for the names of fields, or for a mark.
 const LONGEST: usize = MAX_VALUE - 1024;
-/// Values of one capacity come from the same few pages of the allocator, which stay in the cache.
-const LEAST_CAPACITY: usize = 1024;
+/// Most values are shorter than this.
+const USUAL_BYTES: usize = 1024;
 
 pub fn field_name(nth: u8) -> [u8; 2] {
     [b'f', b'a' + nth]
@@ -71,12 +72,25 @@ impl Values {
         Self { seed, pool, lengths, hash_fields: workload.data.hash_fields }
     }
 
-    /// The value that the write `stamp` gives to feature `id`.
+    /// The length of what a writer's put number `serial` gives to feature `id`.
     #[inline]
-    pub fn make(&self, id: u32, stamp: Stamp) -> Vec<u8> {
-        let choice = xxh3_64_with_seed(&id.to_le_bytes(), stamp.serial.into());
-        let length = self.lengths[choice as usize & (self.lengths.len() - 1)];
-        let mut value = Vec::with_capacity(LEAST_CAPACITY.max(length as usize + MARK_BYTES));
+    pub fn length(&self, id: u32, serial: u32) -> &u32 {
+        let choice = xxh3_64_with_seed(&id.to_le_bytes(), serial.into());
+        &self.lengths[choice as usize & (self.lengths.len() - 1)]
+    }
+
+    /// Starts to load the bytes that values are cut from.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_span(self.pool.as_ptr(), self.pool.len().min(CUTS + USUAL_BYTES));
+    }
+
+    /// The value that the write `stamp` gives to feature `id`, in the memory of `value`.
+    #[inline]
+    pub fn make(&self, id: u32, stamp: Stamp, mut value: Vec<u8>) -> Vec<u8> {
+        let length = *self.length(id, stamp.serial);
+        value.clear();
+        value.reserve(USUAL_BYTES.max(length as usize + MARK_BYTES));
         for word in [id, stamp.version, stamp.writer, stamp.serial, length] {
             value.extend_from_slice(&word.to_le_bytes());
         }
@@ -107,7 +121,7 @@ impl Values {
     }
 
     /// The write that made `content`, if it is whole and belongs to feature `id`.
-    #[inline]
+    #[inline(always)]
     pub fn verify(&self, id: u32, content: Content<'_>) -> Option<Stamp> {
         match (content.kind, self.hash_fields) {
             (Kind::String, 0) => self.verify_string(id, content.value),
@@ -116,7 +130,7 @@ impl Values {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn verify_string(&self, id: u32, value: &[u8]) -> Option<Stamp> {
         let (header, body) = value.split_first_chunk()?;
         self.read_header(id, header).filter(|(_, cut)| *cut == body).map(|(stamp, _)| stamp)
@@ -131,7 +145,7 @@ impl Values {
     }
 
     /// The write that a header names, and the bytes that must follow it.
-    #[inline]
+    #[inline(always)]
     fn read_header(&self, id: u32, header: &[u8; HEADER_BYTES]) -> Option<(Stamp, &[u8])> {
         let words = header.as_chunks::<4>().0;
         let [key, version, writer, serial, length, checksum] =
@@ -144,7 +158,7 @@ impl Values {
 
     /// A string that also carries `mark`. It is mixed into the id, so the checksum covers it.
     pub fn make_marked(&self, id: u32, stamp: Stamp, mark: u32) -> Vec<u8> {
-        let mut value = self.make(id ^ mark, stamp);
+        let mut value = self.make(id ^ mark, stamp, Vec::new());
         value.extend_from_slice(&mark.to_le_bytes());
         value
     }
@@ -157,7 +171,7 @@ impl Values {
         Some((self.verify_string(id ^ mark, value)?, mark))
     }
 
-    #[inline]
+    #[inline(always)]
     fn checksum(&self, words: &[u8]) -> u32 {
         xxh3_64_with_seed(words, self.seed) as u32
     }
@@ -183,7 +197,7 @@ mod tests {
             [("auction", Kind::String, Kind::Hash), ("auction-hashes", Kind::Hash, Kind::String)]
         {
             let [values, foreign] = [1, 2].map(|seed| Values::new(&Workload::named(name), seed));
-            let value = values.make(5, stamp);
+            let value = values.make(5, stamp, Vec::new());
             let value = values.split(&value).map_or(value, FieldsBuf::into_bytes);
             let whole = Content { kind, value: &value, expires: None };
             assert_eq!(values.verify(5, whole), Some(stamp));
@@ -202,7 +216,7 @@ mod tests {
     #[test]
     fn features_have_the_mean_size() {
         let values = Values::new(&Workload::named("auction"), 3);
-        let size = |id| KEY_BYTES + values.make(id, Stamp::default()).len();
+        let size = |id| KEY_BYTES + values.make(id, Stamp::default(), Vec::new()).len();
         let mean = (0..200_000).map(size).sum::<usize>() as f64 / 200_000.0;
         assert!((mean - 375.0).abs() < 2.0, "{mean}");
     }

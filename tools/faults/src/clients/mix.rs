@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
-use hotshard_history::{Action, Condition, Expiry, Reply};
+use hotshard_history::{Action, Condition, Expiry, Guard, Reply};
 use serde::Deserialize;
 
 use super::recorder::{Recorder, Request};
 use super::repeats::reuse_of;
 use super::resp::Fate;
-use super::{Group, Site};
+use super::{Group, Site, tangles};
 
 const HOT_KEYS: u64 = 16;
 /// A quarter of the hot keys change this often, in nanoseconds.
@@ -22,6 +22,7 @@ const SHIFT: u64 = 1_000_000_000;
 pub const COUNTERS: u64 = 4;
 const COLD_KEYS: u64 = 1000;
 const PROFILES: u64 = 64;
+const TANGLES: u64 = 6;
 const SMALL: usize = 40;
 /// Short, so that a stalled shard does not stop the reads of the other hot keys.
 const HOT_DEADLINE: Duration = Duration::from_millis(2);
@@ -56,6 +57,10 @@ pub enum Kind {
     Campaigns,
     /// Like an auction, with all the write-hot keys among its own. Only a scenario that names it has it.
     Bids,
+    /// Reads, swaps, deletes and expires a few keys many times in a pipeline. Only a scenario that names it has it.
+    Tangles,
+    /// Sets fields and their expiry under every condition. Only a scenario that names it has it.
+    Guards,
 }
 
 impl Kind {
@@ -98,6 +103,9 @@ impl Mix {
     /// Sends one batch.
     pub fn play(&mut self, recorder: &mut Recorder, depth: usize, stop: &AtomicBool) {
         let mut requests: Vec<_> = (0..depth as u64).map(|place| self.request(place)).collect();
+        if self.kind == Kind::Tangles {
+            return tangles::play(recorder, &requests, &mut self.rng);
+        }
         requests.sort_by(|a, b| a.0.cmp(&b.0));
         requests.dedup_by(|a, b| a.0 == b.0 && self.kind != Kind::Pipelines);
         match self.kind {
@@ -139,7 +147,7 @@ impl Mix {
         hot.chain(counters).chain(cold).map(|key| (key, Action::Get)).collect()
     }
 
-    fn request(&mut self, place: u64) -> Request {
+    pub fn request(&mut self, place: u64) -> Request {
         let draw = self.rng.u64(..);
         let ballast = |mix: &Self| mix.key("ballast", draw % mix.site.workload.ballast_keys.max(1));
         match self.kind {
@@ -152,7 +160,9 @@ impl Mix {
             }
             Kind::Profiles => (self.key("profile", draw % PROFILES), self.profile_step()),
             Kind::Campaigns => self.campaign(draw % COUNTERS),
+            Kind::Guards => (self.key("profile", 2 * PROFILES + draw % PROFILES), self.guarded()),
             Kind::Pipelines => (self.key("counter", 0), Action::Increment(1)),
+            Kind::Tangles => self.tangle(draw % TANGLES),
             Kind::Cold => self.cold(draw % COLD_KEYS),
             Kind::Inserts | Kind::Bulk => {
                 (self.key(&format!("new{}", self.id), self.puts), self.swap(SMALL))
@@ -185,7 +195,7 @@ impl Mix {
         let (repeats, now) = (&self.site.repeats, self.site.now());
         let expiry = Expiry::After(self.rng.u64(1..200) * 1_000_000);
         let segment = Vec::from(format!("segment{}", self.rng.u8(..3)));
-        let action = match self.rng.u8(..16) {
+        let action = match self.rng.u8(..19) {
             0 if let Some(request) = repeats.take(&mut self.rng, now) => return request,
             1 => {
                 let cap = repeats.once(Action::IncrementUpTo { by: 1, most: 5 }, now);
@@ -200,9 +210,39 @@ impl Mix {
             4 => Action::ExpireFields { names: vec![segment], expiry, return_old: false },
             5..10 => repeats
                 .once(Action::SpendFields(vec![("total".into(), 1), ("today".into(), 1)]), now),
+            16 => Action::IncrementFloat { field: Some("score".into()), by: "0.25".into() },
+            17.. => Action::GetExpiry(Some(segment)),
             _ => Action::GetFields,
         };
         (self.key("profile", PROFILES + number), action)
+    }
+
+    fn guarded(&mut self) -> Action {
+        const GUARDS: [Guard; 4] =
+            [Guard::HasNone, Guard::HasOne, Guard::NewIsLater, Guard::NewIsSooner];
+        let expiry = Expiry::After(self.rng.u64(1..900) * 1_000_000);
+        let (name, value) = (Vec::from(["cars", "pets"][self.rng.usize(..2)]), self.value(SMALL));
+        let [exists, fields_exist] = [(); 2].map(|()| self.rng.bool().then(|| self.rng.bool()));
+        match self.rng.u8(..8) {
+            nth @ ..3 => {
+                let expiry = if nth == 0 { Expiry::Never } else { expiry };
+                Action::PutFieldsIf { fields: vec![(name, value)], expiry, exists, fields_exist }
+            }
+            3..6 => Action::ExpireFieldIf { name, expiry, guard: GUARDS[self.rng.usize(..4)] },
+            6 => Action::GetExpiry(Some(name)),
+            _ => Action::GetFields,
+        }
+    }
+
+    fn tangle(&mut self, number: u64) -> Request {
+        let action = match (self.rng.u8(..100), number % 3) {
+            (0, 1..) => Action::Delete { return_old: true },
+            (1, 2) => Action::Expire(Expiry::After(self.rng.u64(1..5) * 1_000_000)),
+            (2, _) => self.swap(200 * SMALL),
+            (..12, _) => self.swap(SMALL),
+            _ => Action::Get,
+        };
+        (self.key("tangle", self.site.now() / SHIFT * TANGLES + number), action)
     }
 
     fn profile_step(&mut self) -> Action {

@@ -1,10 +1,12 @@
-//! Clients of the Redis ports that record everything that they ask and are told.
+//! Clients of the Redis ports and of the library that record everything that they ask and are told.
 
 mod bulk;
+mod embedded;
 mod mix;
 mod recorder;
 mod repeats;
 mod resp;
+mod tangles;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,6 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use serde::Deserialize;
 
 pub use self::bulk::{audit, fill, prepare, unfill};
+pub use self::embedded::Embedded;
 pub use self::mix::{Kind, Mix};
 pub use self::recorder::{Batch, Log, Recorder, Sweep};
 use self::repeats::Repeats;
@@ -101,8 +104,12 @@ impl Site {
     }
 
     /// A client's number ends in the two digits of its node's.
+    fn client_id(&self, node: usize) -> u32 {
+        100 * self.next_client.fetch_add(1, Ordering::Relaxed) + node as u32 % 100
+    }
+
     pub fn client(self: &Arc<Self>, node: usize, kind: Kind) -> (Recorder, Mix) {
-        let id = 100 * self.next_client.fetch_add(1, Ordering::Relaxed) + node as u32 % 100;
+        let id = self.client_id(node);
         (Recorder::new(self.clone(), id, node, kind), Mix::new(self.clone(), id, kind))
     }
 }

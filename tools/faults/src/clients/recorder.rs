@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use fastrand::Rng;
 use hotshard_history::{Action, Condition, FINAL_AFTER, History, Operation, Reply};
 use redis::{Parser, Value, cmd};
 
@@ -15,7 +16,7 @@ use super::resp::{self, Fate};
 use super::{Kind, Site};
 
 /// Well over the 2 s in which every request must end, so that a late reply is timed.
-const SILENCE: Duration = Duration::from_secs(5);
+pub const SILENCE: Duration = Duration::from_secs(5);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 const MAX_COMPLAINTS: usize = 10;
 
@@ -53,6 +54,8 @@ pub struct Log {
     pub complaints: Vec<String>,
     /// The size of the values in acknowledged puts.
     pub bytes_put: u64,
+    /// Requests that were served through the library. They are in no batch.
+    pub library_served: u64,
 }
 
 impl Log {
@@ -63,6 +66,7 @@ impl Log {
         self.complaints.extend(other.complaints);
         self.complaints.truncate(MAX_COMPLAINTS);
         self.bytes_put += other.bytes_put;
+        self.library_served += other.library_served;
     }
 }
 
@@ -125,6 +129,35 @@ impl Recorder {
         let answer = |count| ((0..count).fold(None, |_, _| self.read()), self.site.now());
         let answers = counts.into_iter().map(answer).collect();
         self.record(requests, call, answers)
+    }
+
+    /// As [`send`](Self::send), but in pieces, so that some requests begin after others have run. Half of the
+    /// reads are sent as `HS.MGET`, which begins a new batch.
+    pub fn trickle(&mut self, requests: &[Request], rng: &mut Rng) -> Vec<(Reply, Fate)> {
+        self.connect();
+        let mut pieces = Vec::new();
+        for piece in requests.chunks(rng.usize(1..=requests.len())) {
+            let mut bytes = Vec::new();
+            for (key, action) in piece {
+                match *action == Action::Get && rng.bool() {
+                    true => cmd("HS.MGET").arg(1_000_000).arg(key).write_packed_command(&mut bytes),
+                    false => resp::command(key, action).write_packed_command(&mut bytes),
+                }
+            }
+            thread::sleep(Duration::from_micros(rng.u64(..2000)));
+            // Replies on a new connection would be taken for those of earlier pieces.
+            pieces.push((piece, self.connection.is_some().then(|| self.write(&bytes)).flatten()));
+        }
+        let only = |value| match value {
+            Value::Array(mut values) if values.len() == 1 => values.remove(0),
+            other => other,
+        };
+        let mut endings = Vec::new();
+        for (piece, call) in pieces {
+            let answers = piece.iter().map(|_| (self.read().map(only), self.site.now())).collect();
+            endings.extend(self.record(piece, call, answers));
+        }
+        endings
     }
 
     /// Reads the keys of `requests` with one `HS.MGET`.

@@ -1,6 +1,6 @@
 //! Operations as Redis commands, and replies back.
 
-use hotshard_history::{Action, Condition, Expiry, Reply};
+use hotshard_history::{Action, Condition, Expiry, Guard, Reply};
 use redis::{Cmd, Value, cmd};
 
 /// How a request ended, beyond what linearizability cares about.
@@ -21,7 +21,7 @@ pub fn size(label: &[u8]) -> Option<usize> {
 }
 
 /// Only a value's label goes into the history. One like `name/400` is sent repeated to 400 bytes.
-fn expand(label: &[u8]) -> Vec<u8> {
+pub fn expand(label: &[u8]) -> Vec<u8> {
     match size(label) {
         Some(size @ ..=0x10_0000) => {
             let mut value = [label, b" "].concat().repeat(size / (label.len() + 1) + 1);
@@ -33,7 +33,7 @@ fn expand(label: &[u8]) -> Vec<u8> {
 }
 
 /// A value with any wrong byte gets a label that nothing wrote.
-fn label(value: &[u8]) -> Vec<u8> {
+pub fn label(value: &[u8]) -> Vec<u8> {
     let label = value.split(|byte| *byte == b' ').next().unwrap_or_default();
     if expand(label) == value { label.to_vec() } else { [b"damaged ", value].concat() }
 }
@@ -57,18 +57,20 @@ fn name(action: &Action) -> &'static str {
         Action::Once { action, .. } if matches!(**action, Action::Spend(_)) => "HS.SPEND",
         Action::Once { action, .. } if matches!(**action, Action::SpendFields(_)) => "HS.HSPEND",
         Action::Once { .. } => "HS.INCRBY",
-        Action::PutFields(..) => "HSETEX",
-        Action::ExpireFields { return_old: false, .. } => "HPEXPIRE",
+        Action::PutFields(..) | Action::PutFieldsIf { .. } => "HSETEX",
+        Action::ExpireFields { return_old: false, .. } | Action::ExpireFieldIf { .. } => "HPEXPIRE",
         Action::GetFields => "HGETALL",
         Action::SetFields { replace: true, .. } => "HSET",
         Action::SetFields { replace: false, .. } => "HSETNX",
         Action::DeleteField(_) => "HDEL",
         Action::IncrementField(..) => "HINCRBY",
+        Action::IncrementFloat { field: Some(_), .. } => "HINCRBYFLOAT",
+        Action::GetExpiry(Some(_)) => "HPTTL",
         _ => unreachable!("no client sends {action} as one command"),
     }
 }
 
-fn command(key: &str, action: &Action) -> Cmd {
+pub fn command(key: &str, action: &Action) -> Cmd {
     let mut command = cmd(name(action));
     add_arguments(command.arg(key), action);
     if let Action::Once { action, .. } = action
@@ -118,8 +120,24 @@ fn add_arguments<'a>(command: &'a mut Cmd, action: &Action) -> &'a mut Cmd {
         Action::ExpireFields { names, expiry, .. } => {
             command.arg((millis(*expiry), "FIELDS", names.len())).arg(names)
         }
+        Action::PutFieldsIf { fields, expiry, exists, fields_exist } => {
+            command.arg(exists.map(|it| if it { "XX" } else { "NX" }));
+            command.arg(fields_exist.map(|it| if it { "FXX" } else { "FNX" }));
+            add_arguments(command, &Action::PutFields(fields.clone(), *expiry))
+        }
+        Action::ExpireFieldIf { name, expiry, guard } => {
+            let word = match guard {
+                Guard::HasNone => "NX",
+                Guard::HasOne => "XX",
+                Guard::NewIsLater => "GT",
+                Guard::NewIsSooner => "LT",
+            };
+            command.arg((millis(*expiry), word, "FIELDS", 1, name))
+        }
         Action::SpendFields(amounts) => command.arg(amounts),
         Action::IncrementUpTo { by, .. } => command.arg(by),
+        Action::IncrementFloat { field, by } => command.arg((field, by)),
+        Action::GetExpiry(field) => command.arg(("FIELDS", 1, field)),
     }
 }
 
@@ -195,7 +213,21 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
             | Action::IncrementField(..),
             Value::Int(number),
         ) => Reply::Number(*number),
+        (Action::IncrementFloat { .. }, Value::BulkString(sum)) => Reply::Sum(sum.clone()),
+        (Action::GetExpiry(_), Value::Array(times)) => Reply::Expiry(match times[..] {
+            [Value::Int(-2)] => None,
+            [Value::Int(-1)] => Some(Expiry::Never),
+            [Value::Int(millis @ 0..)] => Some(Expiry::After(millis as u64 * 1_000_000)),
+            _ => return None,
+        }),
         (Action::PutFields(..), Value::Int(1)) => Reply::Applied(true),
+        (Action::PutFieldsIf { .. }, Value::Int(n @ 0..2)) => Reply::Applied(*n == 1),
+        // 2 says that the new time had passed, as it may have after a stall.
+        (Action::ExpireFieldIf { .. }, Value::Array(codes))
+            if let [Value::Int(code @ ..3)] = codes[..] =>
+        {
+            Reply::Number(code.min(1))
+        }
         (Action::ExpireFields { .. }, Value::Array(codes)) => {
             Reply::Number(codes.iter().filter(|code| **code != Value::Int(-2)).count() as i64)
         }

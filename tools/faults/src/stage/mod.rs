@@ -41,6 +41,8 @@ pub enum Harm {
 
 pub struct Stage {
     pub cluster: Cluster,
+    /// Members that are no process of the cluster.
+    pub embedded_nodes: usize,
     /// A process's place in this list is its host in the network.
     all: Vec<Id>,
     network: Option<Network>,
@@ -101,6 +103,7 @@ impl Stage {
         let (deaf, slowed, harmed, server_ids, restarted) = Default::default();
         let mut stage = Self {
             cluster,
+            embedded_nodes: 0,
             all,
             network,
             disks,
@@ -227,7 +230,8 @@ impl Stage {
                 && status["leading"] == true
                 && status["under_replicated"] == 0
                 && (!has_racks || status["survives_rack_loss"] == true)
-                && rows("node_list").len() == self.cluster.manifest().of(Role::Node).count()
+                && rows("node_list").len()
+                    == self.cluster.manifest().of(Role::Node).count() + self.embedded_nodes
                 && self.restarted.iter().all(|at| ids.get(at) > self.server_ids.get(at))
             {
                 (self.server_ids, self.restarted) = (ids, Vec::new());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -10,11 +11,14 @@ use std::time::Duration;
 use hotshard_cluster::{Cluster, Role};
 use serde_json::Value;
 
-use crate::figures::Figures;
+use crate::clients::Site;
+use crate::figures::{Figures, States};
 
 const POLL: Duration = Duration::from_millis(250);
 const TOTALS: [&str; 5] =
     ["moves", "evictions", "segments_repaired", "segments_cleaned", "pool_bytes"];
+/// Each figure is the time for which a count in the status was not zero.
+const STATES: [(&str, &str); 2] = [("stale_ms", "shards_stale"), ("short_ms", "under_replicated")];
 const COUNTERS: [&str; 13] = [
     "catch_ups",
     "lookups_local",
@@ -34,27 +38,33 @@ const COUNTERS: [&str; 13] = [
 /// Polls `hotshard status` on a thread of its own, because a call can take seconds during a fault.
 pub struct Monitor {
     stop: Sender<()>,
-    thread: JoinHandle<Figures>,
+    thread: JoinHandle<(Figures, States)>,
 }
 
 impl Monitor {
-    pub fn start(cluster: &Cluster) -> Self {
+    pub fn start(cluster: &Cluster, site: Arc<Site>) -> Self {
         let (line, (stop, stopped)) = (cluster.admin_command("status"), mpsc::channel());
         let thread = thread::spawn(move || {
             let (mut figures, mut pooled) = (Figures::default(), None);
+            let (mut states, mut since_poll) = (States::new(), 0..site.now());
             while stopped.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
                 let output = Command::new(&line[0]).args(&line[1..]).arg("--json").output();
                 let status = output.ok().and_then(|it| serde_json::from_slice(&it.stdout).ok());
+                since_poll = since_poll.end..site.now();
                 if let Some(status) = status.filter(|status: &Value| status["leading"] == true) {
                     note(&status, &mut pooled, &mut figures);
+                    for (name, count) in STATES {
+                        let span = (status[count] != 0).then(|| since_poll.clone());
+                        states.entry(name).or_default().extend(span);
+                    }
                 }
             }
-            figures
+            (figures, states)
         });
         Self { stop, thread }
     }
 
-    pub fn stop(self) -> Figures {
+    pub fn stop(self) -> (Figures, States) {
         drop(self.stop);
         self.thread.join().expect("the monitor does not panic")
     }
@@ -69,9 +79,6 @@ fn note(status: &Value, pooled: &mut Option<f64>, figures: &mut Figures) {
     let nodes = || status["node_list"].as_array().into_iter().flatten();
     for name in COUNTERS {
         figures.raise(name, nodes().filter_map(|node| node["counters"][name].as_f64()).sum());
-    }
-    for (time, count) in [("stale_ms", "shards_stale"), ("short_ms", "under_replicated")] {
-        figures.add(time, if status[count] != 0 { POLL.as_millis() as f64 } else { 0.0 });
     }
     let now = status["shards_pooled"].as_f64().unwrap_or_default();
     let change = now - pooled.replace(now).unwrap_or(now);

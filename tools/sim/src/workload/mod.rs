@@ -170,7 +170,8 @@ impl Workload {
         now: Nanos,
         dice: &mut Dice,
     ) -> Job {
-        let (hot, all) = (self.load.hot_keys, self.keys.len());
+        let all = if self.load.budgets > 0 { self.load.budgets } else { self.keys.len() };
+        let hot = self.load.hot_keys;
         let pick = |dice: &mut Dice| {
             let among = if dice.percent(hot_percent) { hot } else { all };
             dice.below(among)
@@ -197,6 +198,7 @@ impl World {
         for (place, name) in names.into_iter().enumerate() {
             self.workload.places.insert(name.clone(), place);
             let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
+                _ if place < load.budgets => Use::Counter,
                 true => self.dice.pick(&[Use::Counter, Use::Counter, Use::Profile]),
                 false if load.campaigns && !load.overfull && place % 2 == 0 => Use::Profile,
                 false => Use::Text,

@@ -16,6 +16,7 @@ impl Workload {
     pub(super) fn value(&mut self, place: usize, dice: &mut Dice) -> Vec<u8> {
         self.written += 1;
         let most = match self.keys[place].holds {
+            Use::Counter if place < self.load.budgets => return b"1000000000".to_vec(),
             Use::Counter => return (self.written * 1000).to_string().into_bytes(),
             Use::Profile => PROFILE_BYTES,
             Use::Text => self.load.most_value_bytes,
@@ -39,6 +40,9 @@ impl Workload {
     }
 
     pub(super) fn random_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Write {
+        if place < self.load.budgets {
+            return Write::SpendOnce { amount: 1, id: self.next_id(place) };
+        }
         let (key, expiry) = (&self.keys[place], self.expiry(place, now, dice));
         let return_old = dice.percent(40);
         if dice.percent(self.load.delete_percent) {

@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, plan};
 
 /// Clients write a pool over that is about half full.
 pub fn overwrites(seed: u64) -> Plan {
@@ -54,4 +54,24 @@ fn with_little_memory_an_index_is_walked_again() {
         "{:#?}",
         tally.counts
     );
+}
+
+/// One steward of four turns slow once the pool has wrapped, and shards keep moving.
+pub fn one_slow_steward(seed: u64) -> Plan {
+    let mut plan =
+        if seed % 2 == 1 { overwrites_with_little_memory(seed) } else { overwrites(seed) };
+    (plan.setup.nodes, plan.setup.shards) = (4, 8);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (64 << 10, 16 << 20);
+    (plan.load.keys, plan.load.hot_keys, plan.load.most_value_bytes) = (1500, 1500, 8000);
+    plan.load.rate = 1500;
+    let slow = Slowness { delay: 150 * MILLI, course: Course::Steady, span: 2 * SECOND };
+    let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = Vec::from_iter((2500..5000).step_by(400).map(|ms| at(ms, Who::AnyNode, &moved)));
+    plan.scenes.push(at(3000, Who::Host(Host::Node(0)), &[(0, Who::Subject, Fault::Slow(slow))]));
+    plan
+}
+
+#[test]
+fn a_round_ends_without_the_victims_that_a_slow_steward_still_needs() {
+    assert_reaches(&["rounds ended early"], 1, one_slow_steward);
 }

@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, cut, plan};
 
 const RUNS: u64 = 6;
 
@@ -34,9 +34,42 @@ fn between(near: Hosts, far: Hosts) -> impl Fn(u64) -> Cuts + Sync {
 }
 
 #[test]
-fn a_node_that_is_cut_from_any_of_its_peers_is_evicted_once() {
-    for peers in [nodes(&[1]), nodes(&[1, 2]), nodes(&[1, 2, 3, 4])] {
-        assert_eq!(outcome(between(nodes(&[0]), peers)), [1.0, 1.0, 0.0]);
+fn a_node_is_evicted_once_if_it_is_cut_from_all_of_its_peers_and_else_never() {
+    for (peers, evictions) in [(&[1][..], 0.0), (&[1, 2], 0.0), (&[1, 2, 3, 4], 1.0)] {
+        assert_eq!(outcome(between(nodes(&[0]), nodes(peers))), [1.0, evictions, 0.0]);
+    }
+}
+
+/// A relay drops what it gets for a node that it misses.
+#[test]
+fn frames_that_a_relay_has_dropped_are_sent_again() {
+    let tally = assert_passes(48, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.shards, plan.load.span, plan.load.hurried_percent) = (6, 6 * SECOND, 0);
+        let paused = Who::Host(Host::Node(seed as usize / 3 % 2));
+        let acts = [
+            (0, Who::Subject, cut(nodes(&[1]), Way::Both, 5000)),
+            (2 * SECOND, paused, Fault::Pause((150 + seed / 6 * 15) * MILLI)),
+        ];
+        plan.scenes = vec![at(500, Who::Host(Host::Node(0)), &acts)];
+        plan
+    });
+    assert_eq!(tally.counts.get("errors of patient callers"), None);
+}
+
+#[test]
+fn one_cut_link_costs_no_caller_an_error_however_long_it_lasts() {
+    let tally = assert_passes(36, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.shards, plan.load.span, plan.load.hurried_percent) = (6, 5 * SECOND, 0);
+        plan.setup.datagrams = Plan::random(seed).setup.datagrams;
+        let way = [Way::Both, Way::Out, Way::In][seed as usize / 3 % 3];
+        let fault = cut(nodes(&[1]), way, [300, 700, 1200, 3000][seed as usize / 9]);
+        plan.scenes = vec![at(1000, Who::Host(Host::Node(0)), &[(0, Who::Subject, fault)])];
+        plan
+    });
+    for harm in ["rejoins", "errors of patient callers"] {
+        assert_eq!(tally.counts.get(harm), None, "{harm}");
     }
 }
 
@@ -88,9 +121,8 @@ fn those_cuts_always_settle_in_time() {
     assert_passes(300, one_node_reaches_the_second_server);
 }
 
-/// An open bug: a recovery that ends as links heal can deal shards to nodes that still count as cut off.
+/// The recovery ends as the links heal, when the group is made of nodes that are on trial.
 #[test]
-#[should_panic(expected = "evicted because links healed")]
 fn a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted() {
     assert_passes(24, |seed| {
         let mut plan = plan(seed);
@@ -155,8 +187,14 @@ fn puts_go_on_after_an_eviction_while_the_oldest_member_is_cut_from_the_pool() {
         };
         plan.scenes = (0..3).map(restart).collect();
         let cuts = Cuts::default().between(nodes(&[3]), Hosts::SERVERS);
-        plan.cuts = vec![cuts.between(nodes(&[0]), nodes(&[1, 2]))];
+        plan.cuts = vec![cuts.between(nodes(&[0]), nodes(&[1, 2, 3]))];
         plan
     });
     assert!(tally.counts["evictions for cuts"] >= RUNS);
+}
+
+/// A damaged log waits for a server that the group is cut from. Its one shard has no key, so only counts are refused.
+#[test]
+fn a_count_may_be_refused_while_a_damaged_log_waits() {
+    assert_passes(1, |_| Plan::random(720289).with_damaged_logs());
 }

@@ -28,6 +28,19 @@ fn steward_dies(seed: u64, harm: Harm, both: bool) -> Plan {
 }
 
 #[test]
+fn a_log_that_was_read_ahead_may_grow_and_be_damaged_before_its_recovery() {
+    assert_reaches(&["tails with records"], 36, |run| {
+        let seed = run / 2;
+        let mut plan = steward_dies(seed, mangle(seed), false);
+        // Only another steward reads ahead.
+        plan.setup.shards = [1, 3][run as usize % 2];
+        let silence = cut(Hosts::NODES, Way::Out, 400);
+        plan.scenes.insert(0, at(50, Who::Owner, &[(0, Who::Subject, silence)]));
+        plan
+    });
+}
+
+#[test]
 fn a_recovery_reads_past_damage_in_one_replica_and_mends_it() {
     assert_reaches(&["damaged_records", "tails with records"], 27, |seed| {
         steward_dies(seed, flip(seed), false)
@@ -78,6 +91,31 @@ fn a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros() {
         let failure = run(&plan, false).failure;
         assert!(failure.is_none(), "seed {seed} lost a write: {failure:?}");
     }
+}
+
+/// A deaf node reads the log ahead. The steward then logs a third node's writes, whose replies only its tail has.
+pub fn blank_after_reading_ahead(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.servers, plan.setup.segment_bytes, plan.setup.region_bytes) =
+        (2, 1 << 18, 16 << 20);
+    (plan.load.keys, plan.load.span, plan.load.write_percent) = (12, SECOND, 90);
+    plan.setup.shards = 3;
+    let (deaf, blank) = (Host::Node(seed as usize / 2 % 3), seed as usize % 2);
+    let death = 230 * MILLI;
+    let acts = [
+        (0, Who::Host(deaf), cut(Hosts::NODES, Way::In, 200)),
+        (0, Who::Subject, cut(Hosts::only(deaf), Way::Out, 1000)),
+        (200 * MILLI, Who::Subject, cut(Hosts::NODES, Way::Out, 1000)),
+        (death, Who::Subject, crash(100)),
+        (death, server(1 - blank), Fault::Pause(1500 * MILLI)),
+        (death + MILLI, server(blank), Fault::DamageLogs { harm: Harm::Blank, both: false }),
+    ];
+    Plan { scenes: vec![at(100, Who::Owner, &acts)], ..plan }
+}
+
+#[test]
+fn a_log_that_was_read_ahead_does_not_end_where_it_ended_then() {
+    assert_reaches(&["logs damaged", "recoveries"], 12, blank_after_reading_ahead);
 }
 
 /// Only the map says that the segment had a footer.

@@ -29,6 +29,19 @@ fn a_recovery_reads_only_the_end_of_a_long_segment() {
     assert_eq!(tally.counts.get("UNKNOWN"), None);
 }
 
+/// No memory is used again while an evicted node has a link, and a server takes 2 s to give one up.
+#[test]
+fn a_paused_node_is_ousted_before_its_links_time_out() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = plan(seed);
+        let node = Who::Host(Host::Node(seed as usize / 2));
+        plan.load.span = 5 * SECOND;
+        plan.scenes = vec![at(500, node, &[(0, Who::Subject, Fault::Pause(4 * SECOND))])];
+        plan
+    });
+    assert_eq!(tally.counts.get("links that servers gave up"), None);
+}
+
 /// The eviction comes after every deadline.
 #[test]
 fn writes_with_short_deadlines_learn_their_fate() {
@@ -81,4 +94,17 @@ fn a_chain_of_cuts_leaves_no_write_of_other_nodes_unknown() {
         plan
     });
     assert_eq!(tally.counts.get("UNKNOWN on nodes that were not cut off"), None);
+}
+
+/// Random plans seldom have a pause with no other fault near it, which would excuse its errors.
+#[test]
+fn a_pause_of_any_length_costs_other_nodes_clients_at_most_two_seconds() {
+    assert_passes(60, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.shards, plan.load.span) = (6, 5 * SECOND);
+        let who = [Who::Owner, Who::Owner, Who::Leader][seed as usize / 20 % 3];
+        let pause = Fault::Pause((200 + (seed % 20).pow(2) * 9) * MILLI);
+        plan.scenes = vec![at(500, who, &[(0, Who::Subject, pause)])];
+        plan
+    });
 }

@@ -108,9 +108,31 @@ fn moves(seed: u64, pause: Option<Fault>) -> Plan {
 #[test]
 fn a_paused_reader_holds_a_move_up_only_for_its_grace() {
     let tally = assert_passes(12, |seed| moves(seed, Some(Fault::Pause(300 * MILLI))));
-    // A shard that is advised to go to the guest stays.
-    assert!(tally.counts["late readers shut out"] >= 6, "{:#?}", tally.counts);
+    assert!(tally.counts["late readers shut out"] >= 12, "{:#?}", tally.counts);
     assert_eq!(tally.counts.get("writes that took 50 ms in a pause"), None);
+}
+
+fn assert_no_write_waits_20_ms(nodes: usize) {
+    let tally = assert_passes(4, |seed| {
+        let mut plan = moves(seed, Some(Fault::Pause(300 * MILLI)));
+        plan.setup.nodes = nodes;
+        plan.scenes[0].start = Start::With(Who::Host(Host::Node(nodes - 1)));
+        (plan.load.write_percent, plan.load.span) = (50, SECOND);
+        plan
+    });
+    assert_eq!(tally.counts.get("writes that took 20 ms in a pause"), None, "writes waited");
+}
+
+#[test]
+fn a_small_cluster_does_not_wait_long_for_a_paused_reader() {
+    assert_no_write_waits_20_ms(4);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "writes waited")]
+fn a_large_cluster_does_not_wait_long_for_a_paused_reader() {
+    assert_no_write_waits_20_ms(40);
 }
 
 #[test]

@@ -39,6 +39,22 @@ pub fn death_before_a_chunk_has_its_slot(seed: u64) -> Plan {
     plan
 }
 
+/// Small segments make for so many chunks that each heir writes some before it has read its giver's.
+pub fn moved_with_many_ids(seed: u64) -> Plan {
+    let mut plan = busy_counters(seed);
+    plan.load = Load { span: 5 * SECOND, keys: 4, rate: 2000, delete_percent: 0, ..plan.load };
+    (plan.setup.segment_bytes, plan.load.most_value_bytes) = (4 << 10, 20);
+    let acts = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = (0..20).map(|nth| at(4000 + 50 * nth, Who::Owner, &acts)).collect();
+    plan.setup.latency = 500 * MICRO;
+    plan
+}
+
+#[test]
+fn ids_hold_while_heirs_ask_their_givers() {
+    assert_reaches(&["id_chunks_read", "ids_repeated", "reshapes"], 12, moved_with_many_ids);
+}
+
 /// The steward that takes the ids believes that it is yesterday, and its heir does not.
 pub fn steward_in_the_past(seed: u64) -> Plan {
     let mut plan = busy_counters(seed);

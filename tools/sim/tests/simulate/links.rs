@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, assert_passes_but_for, at, crash, plan, server};
+use crate::script::{assert_passes, at, crash, plan, server};
 
 const LARGE_SEGMENT: u64 = 256 << 10;
 
@@ -54,7 +54,24 @@ fn cleaning_refuses_no_update_on_links_with_room() {
 fn cleaning_refuses_no_update_in_many_runs() {
     let tally = assert_passes(24, |seed| steady_updates(80 + seed));
     assert!(tally.counts["relocations"] > 2400, "{:#?}", tally.counts);
-    assert_none(&tally, &["maps with no room before all nodes are lost", "UNKNOWN"]);
+    assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+}
+
+/// Each second, clients overwrite a fiftieth of a small pool that is 60% live and 16 ms away. A round that
+/// used all its time for relocations would stop puts as it ends, in over 600 maps.
+#[test]
+fn cleaning_keeps_up_in_a_small_and_distant_pool() {
+    let tally = assert_passes(1, |seed| {
+        let mut plan = steady_updates(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (3, 3, 6);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (1 << 20, 136 << 20);
+        (plan.setup.bandwidth, plan.setup.latency) = (Some(50_000_000), 8 * MILLI);
+        (plan.load.keys, plan.load.hot_keys, plan.load.filled_percent) = (6000, 6000, 100);
+        (plan.load.most_value_bytes, plan.load.rate, plan.load.span) = (20_000, 240, 40 * SECOND);
+        plan
+    });
+    let stopped = tally.counts.get("maps with no room").copied().unwrap_or(0);
+    assert!(tally.counts["relocations"] > 10_000 && stopped < 200, "{:#?}", tally.counts);
 }
 
 fn steady_updates_at(bandwidth: u64) -> impl Fn(u64) -> Plan {
@@ -71,10 +88,12 @@ fn cleaning_refuses_no_update_on_still_slower_links() {
     assert_passes(6, steady_updates_at(3_000_000));
 }
 
-/// On links this slow the bug is open, and shows in about one seed in six.
+/// Needless second appends would make a third more to clean.
 #[test]
-fn cleaning_seldom_refuses_an_update_on_the_slowest_links() {
-    assert_passes_but_for(("ended in TryAgain", 4), 8, steady_updates_at(2_500_000));
+fn cleaning_refuses_no_update_on_the_slowest_links() {
+    let tally = assert_passes(8, steady_updates_at(2_500_000));
+    assert!((800..17_000).contains(&tally.counts["relocations"]), "{:#?}", tally.counts);
+    assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 
 #[test]

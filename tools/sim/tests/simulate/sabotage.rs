@@ -18,8 +18,8 @@ use crate::frozen::{
     lost_invalidation, steward_frozen_with_the_pool,
 };
 use crate::ids::{
-    busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
-    records_with_ids_lost, steward_in_the_past,
+    busy_counters, death_before_a_chunk_has_its_slot, moved_with_many_ids,
+    records_lost_while_ids_spill, records_with_ids_lost, steward_in_the_past,
 };
 use crate::reader::copies_of_lost_records;
 use crate::script::{SEGMENT, assert_reaches, at, by_tables, crash, cut, on, plan, run_without};
@@ -38,6 +38,8 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
         Rule::ProofForWrites => Some(Rule::CutoffForAsker),
         // These matter only when clocks fail to end a reader's lease.
         Rule::ShutBeforeReport | Rule::HeedShutTail => Some(Rule::DirectLease),
+        // These need an evicted node's late verbs, which a sweep that reaches their server cuts short.
+        Rule::ForwardOnly | Rule::WholeCircle => Some(Rule::ReuseAfterSweep),
         _ => None,
     };
     let sabotaged = |seed| run_without(hiding.into_iter().chain([rule]), &script(seed));
@@ -60,6 +62,15 @@ fn print_catch_rate(rule: Rule, script: impl Fn(u64) -> Plan + Sync) {
 /// The random plans of one theme.
 fn themed(theme: Theme) -> impl Fn(u64) -> Plan + Sync {
     move |seed| Plan::themed(theme, seed)
+}
+
+/// An heir asks for 256 chunks at once, so only with several times that many does it write and search new ones meanwhile.
+fn moved_with_a_thousand_chunks(seed: u64) -> Plan {
+    let mut plan = moved_with_many_ids(seed);
+    (plan.setup.latency, plan.load.rate) = (100 * MICRO, 8000);
+    let acts = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = (0..100).map(|nth| at(3000 + 20 * nth, Who::Owner, &acts)).collect();
+    plan
 }
 
 /// One replica of a batch is held up, the next batch starts a segment on other servers, and the
@@ -220,8 +231,10 @@ rules! {
     count_published: CountPublished, overwrites;
     move_if_unchanged: MoveIfUnchanged, overwrites;
     walk_for_unlisted: WalkForUnlisted, overwrites_with_little_memory;
+    emptied_if_uncounted: EmptiedIfUncounted, crate::cleaning::one_slow_steward;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
+    end_after_fence: EndAfterFence, crate::damaged_logs::blank_after_reading_ahead;
     write_through: WriteThrough, uneven_tables;
     only_settled: OnlySettled, uneven_tables;
     own_watermark: OwnWatermark, uneven_tables;
@@ -299,6 +312,7 @@ rules! {
     proven_key: ProvenKey, themed(Theme::Calm);
     chunk_before_drop: ChunkBeforeDrop, death_before_a_chunk_has_its_slot;
     load_chunks: LoadChunks, busy_counters;
+    chunks_since_move: ChunksSinceMove, moved_with_a_thousand_chunks;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
     refuse_lost_ids: RefuseLostIds, records_with_ids_lost;
     reap_before_forgetting: ReapBeforeForgetting, ahead_with_no_room;

@@ -60,6 +60,7 @@ pub fn plan(seed: u64) -> Plan {
         expire_at: None,
         scan_every: None,
         overfull: false,
+        budgets: 0,
     };
     Plan { seed, setup, load, prologue: Vec::new(), scenes: Vec::new(), cuts: Vec::new() }
 }
@@ -102,22 +103,6 @@ fn threads() -> usize {
 /// Runs a script with many seeds, so that it keeps reaching its bug when timings change.
 pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
     assert_all_pass(0..seeds, threads(), |seed| run_without(None, &script(seed)))
-}
-
-/// Runs every seed of a script that shows an open bug, and counts those that fail. At most `most` may,
-/// and only with this complaint.
-pub fn assert_passes_but_for(
-    (complaint, most): (&str, usize),
-    seeds: u64,
-    script: impl Fn(u64) -> Plan + Sync,
-) -> (usize, Tally) {
-    let Findings { failures, tally, .. } =
-        search(0..seeds, threads(), usize::MAX, |seed| run_without(None, &script(seed)));
-    for (seed, failure) in &failures {
-        assert!(failure.to_string().contains(complaint), "seed {seed} failed: {failure}");
-    }
-    assert!(failures.len() <= most, "{} of {seeds} seeds failed", failures.len());
-    (failures.len(), tally)
 }
 
 /// Runs a plan with some rules switched off. A wall clock here always leaps at the end of a freeze, which a

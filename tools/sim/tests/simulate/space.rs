@@ -135,3 +135,70 @@ fn keys_expire_for_good_with_one_server_left() {
         plan
     });
 }
+
+/// Other keys take about two thirds of a small pool's room, and the ids of spends then fill it.
+fn spends_fill_a_small_pool(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.nodes, plan.setup.shards) = (3 + seed as usize % 2, 12);
+    plan.setup.region_bytes = (32 + seed % 3 * 8) * SEGMENT;
+    plan.setup.id_memory = 5 * SECOND;
+    let budgets = [24, 100][seed as usize / 6 % 2];
+    plan.load = Load {
+        keys: budgets + 20 * (plan.setup.region_bytes / SEGMENT) as usize,
+        budgets,
+        hot_keys: budgets,
+        most_value_bytes: 300,
+        overfull: true,
+        rate: 3000,
+        write_percent: 100,
+        hurried_percent: 0,
+        span: 10 * SECOND,
+        ..plan.load
+    };
+    plan
+}
+
+#[test]
+fn rationed_ids_slow_spends_down_and_never_fill_the_pool() {
+    let tally = assert_passes(2, spends_fill_a_small_pool);
+    assert!(tally.counts["too many ids"] > 0, "{:#?}", tally.counts);
+    assert_eq!(tally.counts.get("full pools"), None);
+}
+
+/// A rush of spends fills that pool, and a trickle follows.
+fn a_rush_of_spends(seed: u64, id_memory: Nanos, span: Nanos, rate: u64) -> Plan {
+    let mut plan = spends_fill_a_small_pool(seed);
+    (plan.setup.id_memory, plan.load.span, plan.load.rate) = (id_memory, span, rate);
+    let rush = Fault::Rush { span: 8 * SECOND, gap: 300 * MICRO, batch: 1, write_percent: 100 };
+    plan.scenes = vec![at(500, Who::AnyNode, &[(0, Who::Subject, rush)])];
+    plan
+}
+
+/// Each run ends with a dozen puts of new keys, which may be refused at first. A full pool refuses thousands.
+fn assert_spends_get_no_oom(seeds: u64, script: impl Fn(u64) -> Plan + Sync) {
+    let counts = assert_passes(seeds, script).counts;
+    assert!(counts["too many ids"] > 0, "{counts:#?}");
+    assert!(counts.get("OOM").is_none_or(|count| *count < 50 * seeds), "{counts:#?}");
+}
+
+#[test]
+fn ids_that_are_remembered_for_long_only_slow_spends_down() {
+    assert_spends_get_no_oom(2, |seed| a_rush_of_spends(seed, 300 * SECOND, 140 * SECOND, 40));
+}
+
+#[test]
+fn a_new_leader_knows_that_ids_have_filled_the_pool() {
+    assert_spends_get_no_oom(6, |seed| {
+        let mut plan = a_rush_of_spends(seed, 60 * SECOND, 25 * SECOND, 100);
+        plan.scenes.push(at(12_000, Who::Leader, &[(0, Who::Subject, crash(3000))]));
+        plan
+    });
+}
+
+#[test]
+fn the_open_segments_of_spends_do_not_fill_a_pool_that_is_nearly_crowded() {
+    assert_spends_get_no_oom(6, |seed| Plan {
+        scenes: Vec::new(),
+        ..a_rush_of_spends(seed, 60 * SECOND, 15 * SECOND, 500)
+    });
+}

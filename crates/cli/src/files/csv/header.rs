@@ -13,7 +13,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_PREAMBLE: usize = 10;
 
 /// How to read the rows.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Shape {
     pub delimiter: u8,
     /// The header's line, or zero if there is none.

@@ -8,11 +8,12 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use self::header::Shape;
+pub use self::header::Shape;
 use self::records::Records;
 use self::titles::Titles;
 use super::members::Members;
 use super::missing::Cell;
+use super::parts::Lines;
 use super::{
     MAX_ROW_BYTES, Notes, Options, Peeked, Place, Row, Rows, buffered, head, peek, quoted,
 };
@@ -46,26 +47,30 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(input: R, options: &Options, notes: &mut Notes) -> Result<Self> {
         let input = peek(input, MAX_ROW_BYTES as u64)?;
-        let (shape, as_written) = (Shape::find(head(&input), options)?, options.as_written);
-        if !as_written {
+        let shape = Shape::find(head(&input), options)?;
+        Self::of_part(input, shape, options).past_header(notes)
+    }
+
+    /// Reads a part of a file that has this shape.
+    pub(super) fn of_part(input: Peeked<R>, shape: Shape, options: &Options) -> Self {
+        let mut records = Records::new(buffered(input), shape.delimiter);
+        records.skips_spaces = shape.spaced;
+        Self { records, shape, options: options.clone(), titles: Titles::after_skipping() }
+    }
+
+    /// Takes that part for the file's first.
+    pub fn past_header(self, notes: &mut Notes) -> Result<Self> {
+        let Self { mut records, shape, options, .. } = self;
+        if !options.as_written {
             shape.layout.refuse_unread_expiry().context(Place::Line(shape.header_line))?;
             titles::refuse_row_above_header(&shape)?;
         }
         shape.explain(notes);
-        let mut records = Records::new(buffered(input), shape.delimiter);
-        records.skips_spaces = shape.spaced;
         if shape.header_line > 0 {
             while records.advance()? && records.line() < shape.header_line {}
+            ensure!(records.line() >= shape.header_line, "the header is not in the first part");
         }
-        Ok(Self { records, shape, options: options.clone(), titles: Titles::default() })
-    }
-
-    /// Goes on with a later part of the same file.
-    pub fn skip_to<P: Read>(self, part: P) -> Result<Reader<P>> {
-        let Self { shape, options, .. } = self;
-        let mut records = Records::new(buffered(peek(part, 0)?), shape.delimiter);
-        records.skips_spaces = shape.spaced;
-        Ok(Reader { records, shape, options, titles: Titles::after_skipping() })
+        Ok(Self { records, shape, options, titles: Titles::default() })
     }
 
     /// Whether the record is a header or the rule under one, which joined files have among their rows.
@@ -152,5 +157,11 @@ impl<R: Read> Rows for Reader<R> {
             }
         }
         Ok(None)
+    }
+}
+
+impl<R: Read> Lines for Reader<R> {
+    fn next_line(&mut self) -> &mut u64 {
+        &mut self.records.next_line
     }
 }

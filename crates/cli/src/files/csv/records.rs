@@ -24,7 +24,7 @@ pub struct Records<R> {
     fields: Vec<Range<usize>>,
     /// The lines on which the last record and the next one begin.
     line: u64,
-    next_line: u64,
+    pub next_line: u64,
     /// Whether the file ends in the last record, with no line break.
     pub is_unended: bool,
     /// Whether the last record has a field in quotes.

@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use super::gaps::ExpiryGap;
 use super::members::{Bytes, Members, Named};
 use super::missing::{Cell, from_base64};
+use super::parts::Lines;
 use super::{JOINT, MAX_ROW_BYTES, Notes, Options, Place, Row, Rows, expiry, quoted, text};
 
 #[derive(Deserialize)]
@@ -77,13 +78,13 @@ impl<'de: 'a, 'a> Visitor<'de> for Fields<'a> {
 pub struct Reader<R> {
     input: R,
     line: Vec<u8>,
-    number: u64,
+    next_line: u64,
     options: Options,
 }
 
 impl<R: BufRead> Reader<R> {
     pub fn new(input: R, options: &Options) -> Self {
-        Self { input, line: Vec::new(), number: 0, options: options.clone() }
+        Self { input, line: Vec::new(), next_line: 1, options: options.clone() }
     }
 }
 
@@ -91,22 +92,28 @@ impl<R: BufRead> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         loop {
             self.line.clear();
-            self.number += 1;
             let mut input = self.input.by_ref().take(MAX_ROW_BYTES as u64 + 1);
             if input.read_until(b'\n', &mut self.line).context("cannot read")? == 0 {
                 return Ok(None);
             }
+            let at = Place::Line(self.next_line);
+            self.next_line += 1;
             while self.line.starts_with(JOINT.as_bytes()) {
                 self.line.drain(..JOINT.len());
             }
             if !self.line.trim_ascii().is_empty() {
-                let at = Place::Line(self.number);
                 return parse(&self.line)
                     .and_then(|it| it.into_row(at, &self.options, notes))
                     .map(Some)
                     .context(at);
             }
         }
+    }
+}
+
+impl<R: BufRead> Lines for Reader<R> {
+    fn next_line(&mut self) -> &mut u64 {
+        &mut self.next_line
     }
 }
 

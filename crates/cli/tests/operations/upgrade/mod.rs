@@ -31,6 +31,9 @@ macro_rules! suite {
             old_tables::another_shards_bytes_in_an_old_table_add_no_key_and_cost_none,
             old_tables::a_large_old_table_that_is_wiped_is_mended_from_the_other,
             old_tables::a_stray_copy_of_a_slot_does_not_bring_its_deleted_key_back,
+            old_tables::stray_copies_bring_no_key_back_beside_noise_in_the_other_table,
+            old_tables::a_stray_copy_brings_no_key_back_because_the_other_table_has_wiped_cells,
+            old_tables::a_slot_that_looks_emptied_in_one_table_is_settled_by_the_logs,
             old_tables::a_last_old_table_is_refused_until_it_is_accepted,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
             $(, $more::$scenario)*
@@ -57,7 +60,15 @@ suite!(
     from_0_2,
     V0_2,
     scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
+    old_tables::a_flipped_bit_that_leads_to_an_older_record_costs_no_key,
     old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
     old_tables::one_replica_of_a_log_without_footers_is_not_believed
 );
-suite!(from_0_3, V0_3, old_tables::tables_that_would_fill_the_pool_wait_for_room);
+suite!(
+    from_0_3,
+    V0_3,
+    old_tables::a_slot_that_looks_emptied_in_a_cleaned_pool_is_kept_for_the_operator,
+    old_tables::a_whole_table_of_disputed_slots_costs_no_value,
+    old_tables::disputed_values_are_saved_from_both_tables,
+    old_tables::tables_that_would_fill_the_pool_wait_for_room
+);

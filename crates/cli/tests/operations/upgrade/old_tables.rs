@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use hotshard_cluster::{Role, Signal};
-use hotshard_format::former::FormerCell;
+use hotshard_format::former::{BUCKET_CELLS, FormerCell};
+use hotshard_format::slot::Slot;
 use hotshard_format::{BUCKET_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
@@ -11,10 +12,13 @@ use redis::Commands;
 
 use super::release::*;
 use crate::damage::{problems, read_region, run};
-use crate::support::{Content, Local, eventually, succeeds};
+use crate::support::{Content, Local, eventually, fails, succeeds};
 use crate::tables::{cells_of, flip, flip_every_bit, is_used, one_shard, tables_alike, xor};
 
 type Cell = crate::tables::Cell<1>;
+
+/// The bits of a slot's offset and segment.
+const LOCATION: u128 = (1 << 84) - (1 << 41);
 
 /// Undoes what was overwritten since a server held `before`: slots, and the footers that say which
 /// batches the tables have. Appends only replace zeros. It counts the slots, which lie before any footer.
@@ -210,8 +214,6 @@ fn upgraded_with_one_table(
 pub fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away(
     release: Release,
 ) {
-    /// The bits of a slot's offset and segment.
-    const LOCATION: u128 = (1 << 84) - (1 << 41);
     for policy in ["planner", "pooled"] {
         let (mut local, content, earlier) = upgraded_with_one_table(release, policy, 0);
         // Only now is there no log left whose replay would put the slots right again.
@@ -249,12 +251,24 @@ pub fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_aw
     }
 }
 
+fn try_to_get(local: &Local, key: &[u8]) -> redis::RedisResult<Option<Vec<u8>>> {
+    redis::Client::open(format!("redis://{}", local.redis_address(0)))?.get_connection()?.get(key)
+}
+
+fn assert_none_is_back(local: &Local, deleted: &Content) {
+    for key in deleted.keys() {
+        eventually("the key is absent or refused", || match try_to_get(local, key) {
+            Ok(Some(_)) => panic!("a deleted key came back"),
+            Ok(None) => true,
+            Err(error) => error.code() == Some("DATALOSS"),
+        });
+    }
+}
+
 fn assert_refused(local: &Local, content: &Content) {
-    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
     for key in content.keys() {
         eventually("the key is refused", || {
-            let read = client.get_connection().and_then(|mut it| it.get::<_, Option<Vec<u8>>>(key));
-            read.unwrap_err().code() == Some("DATALOSS")
+            try_to_get(local, key).unwrap_err().code() == Some("DATALOSS")
         });
     }
 }
@@ -419,4 +433,177 @@ pub fn a_stray_copy_of_a_slot_does_not_bring_its_deleted_key_back(release: Relea
     stop_in_order(&mut local);
     begin_upgrade(&mut local);
     assert_refused(&local, &content);
+    local.json("accept-loss");
+    local.wait_serving();
+    assert!(content.keys().all(|key| try_to_get(&local, key) == Ok(None)));
+}
+
+pub fn stray_copies_bring_no_key_back_beside_noise_in_the_other_table(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let content = local.fill(100);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    let mut buckets = used.chunk_by(|one, other| one / BUCKET_CELLS == other / BUCKET_CELLS);
+    let bucket = buckets.find(|it| (2..BUCKET_CELLS - 1).contains(&it.len())).unwrap();
+    let free = bucket[0] + bucket.len();
+    flip(&local, 1, [free, free + 1].map(|at| (at, xor(cells[at - 2], cells[at]))));
+    let () = local.redis(0).del(Vec::from_iter(content.keys())).unwrap();
+    stop_in_order(&mut local);
+    flip(&local, 0, [(free + 1, [u128::MAX / 7])]);
+    begin_upgrade(&mut local);
+    assert_none_is_back(&local, &content);
+}
+
+/// Damage that shows in one table does not make the other true.
+pub fn a_stray_copy_brings_no_key_back_because_the_other_table_has_wiped_cells(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let mut content = local.fill(300);
+    let (before, used) = tables_alike::<1>(&local, content.len());
+    let live = content.split_off(&content.keys().nth(50).unwrap().clone());
+    let () = local.redis(0).del(Vec::from_iter(content.keys())).unwrap();
+    stop_in_order(&mut local);
+    let (cells, _) = tables_alike::<1>(&local, live.len());
+    let (mut wipes, mut copies) = (Vec::new(), Vec::new());
+    for bucket in used.chunk_by(|one, other| one / BUCKET_CELLS == other / BUCKET_CELLS) {
+        let free = bucket[0] + bucket.len();
+        match bucket.iter().find(|&&at| !is_used(&cells[at])) {
+            Some(&deleted) => copies.push((free, xor(before[deleted], cells[free]))),
+            None => wipes.push((bucket[0], cells[bucket[0]])),
+        }
+    }
+    flip(&local, 0, wipes);
+    flip(&local, 1, copies);
+    begin_upgrade(&mut local);
+    assert_none_is_back(&local, &content);
+}
+
+/// Only the whole logs show that the key was not deleted.
+pub fn a_slot_that_looks_emptied_in_one_table_is_settled_by_the_logs(release: Release) {
+    let (mut local, content, _) = stopped_after_two_writes(release, "planner");
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    let emptied = FormerCell::of(Slot::UNUSED.with_version(9));
+    flip(&local, 0, [(used[0], xor(cells[used[0]], [emptied.0]))]);
+    upgrade(&mut local);
+    local.assert_holds(0, &content);
+}
+
+/// A stopped pool of one shard in which segments have been cleaned, so that a delete may have left no trace.
+fn stopped_after_cleaning(release: Release, keys: usize) -> (Local, Content) {
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        (spec.nodes, spec.memory) = (NODES, 128 << 20);
+        spec.expected_keys = spec.expected_keys.max(Some(keys as u64));
+    });
+    let content = local.fill(keys);
+    let put = || local.redis(0).set::<_, _, ()>("ballast", vec![1; 1 << 20]).is_ok();
+    (0..150).for_each(|_| eventually("a put is stored", put));
+    eventually("it is deleted", || local.redis(0).del::<_, ()>("ballast").is_ok());
+    stop_in_order(&mut local);
+    (local, content)
+}
+
+/// The keys that answer `DATALOSS`, once `count` do. All others must be right.
+fn refused_keys(local: &Local, content: &Content, count: usize) -> Content {
+    let mut refused = Content::new();
+    eventually("the keys are refused", || {
+        refused = content.clone();
+        refused.retain(|key, value| match try_to_get(local, key) {
+            Ok(found) => {
+                assert_eq!(found.as_ref(), Some(&*value));
+                false
+            }
+            Err(error) => error.code() == Some("DATALOSS"),
+        });
+        refused.len() == count
+    });
+    refused
+}
+
+/// Accepts the loss, and returns the file with the values that were in doubt.
+fn accept_disputes(local: &mut Local, values: usize) -> String {
+    let report = local.json("accept-loss");
+    assert_eq!(report["disputed"], values);
+    local.wait_serving();
+    report["disputed_file"].as_str().unwrap().to_owned()
+}
+
+/// Nothing can tell it from a deleted key's stray copy, so only the operator may bring it back.
+pub fn a_slot_that_looks_emptied_in_a_cleaned_pool_is_kept_for_the_operator(release: Release) {
+    let (mut local, content) = stopped_after_cleaning(release, 40);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    let emptied = FormerCell::of(Slot::UNUSED.with_version(999));
+    flip(&local, 0, [(used[7], xor(cells[used[7]], [emptied.0]))]);
+    begin_upgrade(&mut local);
+    let refused = refused_keys(&local, &content, 1);
+    fails(&mut local.command("accept-loss --wait 0 --save-in nowhere"), "gave up waiting");
+    assert_refused(&local, &refused);
+    let file = accept_disputes(&mut local, 1);
+    let mut spared = content.clone();
+    spared.retain(|key, _| !refused.contains_key(key));
+    local.assert_holds(0, &spared);
+    assert!(refused.keys().all(|key| try_to_get(&local, key) == Ok(None)));
+    succeeds(local.command("load --if-absent").arg(file));
+    local.assert_holds(0, &content);
+}
+
+/// Each table has lost another key of one bucket, so each has a value that the other lacks.
+pub fn disputed_values_are_saved_from_both_tables(release: Release) {
+    let (mut local, content) = stopped_after_cleaning(release, 100);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    let emptied = FormerCell::of(Slot::UNUSED.with_version(999));
+    let pair = used.windows(2).find(|it| it[0] / BUCKET_CELLS == it[1] / BUCKET_CELLS).unwrap();
+    for (server, &at) in pair.iter().enumerate() {
+        flip(&local, server, [(at, xor(cells[at], [emptied.0]))]);
+    }
+    begin_upgrade(&mut local);
+    refused_keys(&local, &content, 2);
+    let file = accept_disputes(&mut local, 2);
+    succeeds(local.command("load --if-absent").arg(file));
+    local.assert_holds(0, &content);
+}
+
+/// They are more than a steward keeps track of, so it meets the rest only after the acceptance.
+pub fn a_whole_table_of_disputed_slots_costs_no_value(release: Release) {
+    const KEYS: usize = 6000;
+    let (mut local, content) = stopped_after_cleaning(release, KEYS);
+    let emptied = FormerCell::of(Slot::UNUSED.with_version(999)).0.to_le_bytes();
+    let bytes = &emptied.repeat(KEYS / 12 * BUCKET_CELLS);
+    run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT, bytes }]);
+    begin_upgrade(&mut local);
+    eventually("it is a problem", || problems(&local).contains("saves the values in doubt"));
+    let report = local.json("accept-loss");
+    assert!(report["disputed"].as_u64() > Some(5000), "{report}");
+    local.wait_serving();
+    succeeds(local.command("load --if-absent").arg(report["disputed_file"].as_str().unwrap()));
+    local.assert_holds(0, &content);
+}
+
+pub fn a_flipped_bit_that_leads_to_an_older_record_costs_no_key(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let mut earlier = Vec::<u128>::new();
+    let found = (1..1000).find_map(|length| {
+        let () = local.redis(0).set("key", vec![1; length]).unwrap();
+        let mut last = (0, 0);
+        eventually("both tables have the write", || {
+            let (cells, used) = tables_alike::<1>(&local, 1);
+            last = (used[0], cells[used[0]][0] & LOCATION);
+            earlier.last() != Some(&last.1)
+        });
+        earlier.push(last.1);
+        let mut flips = earlier.iter().rev().skip(2).map(|it| it ^ last.1);
+        Some((length, last.0, flips.find(|it| it.is_power_of_two())?))
+    });
+    let (length, position, bit) = found.unwrap();
+    stop_in_order(&mut local);
+    flip(&local, 0, [(position, [bit])]);
+    upgrade(&mut local);
+    local.assert_holds(0, &Content::from([("key".into(), vec![1; length])]));
 }

@@ -323,6 +323,8 @@ pub fn a_dump_loads_whole(release: Release) {
 pub fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss(release: Release) {
     let mut local = release.cluster("planner");
     local.fill(1000);
+    // Restarted one by one, they could repair keys onto each other.
+    kill(&mut local, (0..SERVERS).map(|nth| (Role::MemoryServer, nth)));
     restart(&mut local, (0..SERVERS).map(|nth| (Role::MemoryServer, nth)));
     release.run(&local, "accept-loss");
     local.wait_serving();

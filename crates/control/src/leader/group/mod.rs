@@ -99,6 +99,7 @@ pub(crate) struct Standing {
 #[derive(Debug, Default)]
 struct Entry {
     address: String,
+    is_steward: bool,
     has_shards: bool,
     reach: Option<(Awake, Reach)>,
     /// The servers that it missed in the report before that one.
@@ -194,9 +195,16 @@ impl Group {
         self.entries.get(&id).is_some_and(Entry::is_in)
     }
 
-    /// The members to give work to. While there is no group, those of the last one are the best guess.
+    /// The members to give work to. While there is no group, or all its stewards are on trial, those of
+    /// the last one are the best guess.
     pub fn fit(&self) -> impl Iterator<Item = Incarnation> {
-        let is_fit = |entry: &Entry| entry.is_in() || !self.exists() && entry.is_incumbent;
+        let tests: [fn(&Entry) -> bool; 3] = [
+            Entry::is_in,
+            |entry| entry.is_incumbent && entry.on_trial_until.is_none(),
+            |entry| entry.is_incumbent,
+        ];
+        let stewards = || self.entries.values().filter(|entry| entry.is_steward);
+        let is_fit = tests.into_iter().find(|test| stewards().any(test)).unwrap_or(tests[2]);
         let fit = self.entries.iter().filter(move |(_, entry)| is_fit(entry) && !entry.is_relieved);
         fit.map(|(id, _)| *id)
     }
@@ -214,6 +222,18 @@ impl Group {
     /// Why a member is out of the group, if that is beyond doubt.
     pub fn left_out(&self, id: Incarnation) -> Option<Reason> {
         self.entries.get(&id).filter(|entry| entry.is_left_out)?.out.map(|(_, reason)| reason)
+    }
+
+    /// Whether a member is left out only for links that relays stand in for. It can then hand its shards over.
+    pub fn steps_aside(&self, id: Incarnation) -> bool {
+        let is_lost = |one, other| {
+            let lacks =
+                |it: &Reach| it.silent_peers.contains(&other) && !it.relayed_peers.contains(&other);
+            self.reach(one).is_some_and(lacks)
+        };
+        let mut group = self.entries.iter().filter(|(_, entry)| entry.out.is_none());
+        matches!(self.left_out(id), Some(Reason::Peer(_)))
+            && !group.any(|(peer, _)| is_lost(id, *peer) || is_lost(*peer, id))
     }
 
     /// Whether a member says that it can do no work in the pool, though others can.
@@ -295,7 +315,7 @@ impl Group {
         self.lateness.review(&Vec::from_iter(reaches), &state.map, now);
         let places = self.select(&ids, state, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
-        ids.retain(|id| !out.contains_key(id) && state.map.members[id].applicant.index_budget > 0);
+        ids.retain(|id| !out.contains_key(id) && self.entries[id].is_steward);
         out.extend(guests.into_iter().filter_map(|id| Some((id, self.guest_lacks(id, &ids)?))));
         for (id, entry) in &mut self.entries {
             // One that wakes from a pause is not heard everywhere in the same instant.
@@ -326,6 +346,7 @@ impl Group {
                 (&member.applicant.address, state.holding(*id).shards() > 0);
             let entry = self.entries.entry(*id).or_insert_with(|| Entry {
                 address: address.clone(),
+                is_steward: member.applicant.index_budget > 0,
                 out: Some((now, Reason::New)),
                 is_incumbent: has_shards,
                 probation: self.failures.term(address).map(|term| (term, Streak::default())),
@@ -399,7 +420,7 @@ impl Group {
         let reach = |id| self.reach(id).expect("a member that has not told its reach is out");
         let servers = &state.map.servers;
         let candidate = |&id: &Incarnation| Candidate {
-            is_steward: state.map.members[&id].applicant.index_budget > 0,
+            is_steward: self.entries[&id].is_steward,
             is_incumbent: self.entries[&id].is_incumbent,
             misses: (reach(id).silent_servers.iter().copied())
                 .filter(|server| servers.contains_key(server))
@@ -504,8 +525,9 @@ impl Group {
                 // One that was left out and has just regained a server may be about to regain this link.
                 let is_healing =
                     !rival.has_shards && self.returning_until.keys().any(|(_, by)| *by == other);
-                let due = (confirmed + 2 * rival.stall(now)).max(rival.redials_until);
-                if is_healing { due.max(since + REDIAL) } else { due }
+                let latest = since + REDIAL;
+                let healed = if is_healing { latest } else { latest.min(rival.redials_until) };
+                (confirmed + 2 * rival.stall(now)).max(healed)
             }
             // A server is reported sooner than a peer, but is given as long in all.
             Reason::Server(server) => {

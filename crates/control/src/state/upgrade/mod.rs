@@ -115,6 +115,17 @@ impl State {
         }
     }
 
+    fn is_uncleaned(&self) -> bool {
+        self.tally.segments_cleaned == 0 && self.map.shards.iter().any(|row| row.tables.is_former())
+    }
+
+    /// The mark must go in the very version that frees a victim.
+    pub(super) fn review_uncleaned(&mut self) {
+        if self.map.is_marked(Mark::Uncleaned) {
+            self.set_mark(Mark::Uncleaned, self.is_uncleaned());
+        }
+    }
+
     pub(super) fn upgrade(&mut self, pool_format: u16) {
         if self.map.settings.pool_format < pool_format {
             let shards = (0..self.map.shards.len() as u32).map(ShardId);
@@ -125,6 +136,7 @@ impl State {
             for id in Vec::from_iter(self.map.members.keys().chain(unrecovered).copied()) {
                 self.set_mark(Mark::Footerless(id), has_no_footers);
             }
+            self.set_mark(Mark::Uncleaned, pool_format >= FIRST_WITH_CHECKS && self.is_uncleaned());
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }
     }

@@ -77,6 +77,11 @@ impl Node {
         self.steward.is_stuck = true;
     }
 
+    /// From now on its share of a cleaning round takes at least this long.
+    pub fn cleans_in(&mut self, least: Duration) {
+        self.steward.shortest_walk = least;
+    }
+
     pub fn has_log(&self) -> bool {
         self.steward.has_log()
     }
@@ -109,7 +114,7 @@ impl Node {
             }
             ToNode::Map(map) if map.version > self.map.version => {
                 self.whole_maps += 1;
-                self.map = *map;
+                self.map = map.unpack().unwrap();
                 self.steward.see_all(&self.map, self.id);
             }
             ToNode::Map(_) | ToNode::Forfeit(_) => {}
@@ -235,6 +240,7 @@ impl Node {
         };
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
+        self.steward.counters.writes_refused += u64::from(report.busy_micros == report.micros);
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
         let rows =
             self.steward.shards.iter().map(|&shard| (shard, &self.map.shards[shard.index()]));

@@ -20,6 +20,10 @@ pub struct Records {
     pub waste: u32,
     /// Each record fills a whole segment, which keeps the model of a huge pool small.
     pub huge: bool,
+    /// Stewards keep so many more open segments, as real ones do when all of theirs are on one server.
+    pub extra_spares: usize,
+    /// Closed segments stay open for now, as they do until origins have confirmed their replies.
+    pub seals_wait: bool,
     pub puts: u64,
     pub held: u64,
     pub refused: u64,

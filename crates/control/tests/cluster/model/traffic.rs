@@ -16,7 +16,6 @@ use super::{Cluster, ms};
 const WRITES_PER_LOOKUP: f64 = 0.12;
 /// Not what the planner assumes, so that the model does not flatter it.
 const WRITE_COST: f64 = 6.0;
-const FIXED_SHARE: f64 = 0.4;
 /// Requests waited 1.3 ms for real nodes, and 12 ms for one that ran for a fifth of the time.
 const WAIT_MICROS: f64 = 1300.0;
 const WAIT_POWER: f64 = 1.4;
@@ -77,6 +76,8 @@ pub struct Traffic {
     pub rates: Vec<f64>,
     /// The share of its time that a usual node needs for the mean load.
     pub demand: f64,
+    /// The part of that which it needs even with no shards.
+    pub fixed_share: f64,
     /// Busy time is demand to this power. Below one, the engine batches more as its load rises.
     pub batching: f64,
     /// The standard deviation of a report's busy time, as a share of it.
@@ -100,6 +101,7 @@ impl Traffic {
         Self {
             rates: vec![0.0; shards as usize],
             demand: 0.0,
+            fixed_share: 0.4,
             batching: 1.0,
             noise: 0.05,
             reports_demand: false,
@@ -128,7 +130,7 @@ impl Traffic {
                 (own + if steward == id { load } else { 0.0 }, all + load)
             });
         let share = own * map.members.len() as f64 / f64::max(all, 1.0);
-        self.demand * slowness * (FIXED_SHARE + (1.0 - FIXED_SHARE) * share)
+        self.demand * slowness * (self.fixed_share + (1.0 - self.fixed_share) * share)
     }
 
     /// A report's load and busy time.
@@ -164,11 +166,14 @@ impl Traffic {
             Poisson::new(served * rate * RENEWAL.as_secs_f64())
                 .map_or(0, |each| each.sample(random) as u32)
         };
+        let each = served * self.rates.iter().sum::<f64>() / map.members.len() as f64;
+        let stride = Report::stride_for((each * RENEWAL.as_secs_f64()) as u64);
         for (shard, row) in map.all_shards() {
             let (rate, mine) = (self.rates[shard.index()], row.placement.steward == id);
             let (all, asked) = (if self.only_writes { 0.0 } else { rate }, self.asked(row));
             if asked < 1.0 {
-                report.direct.push((shard, count(all * (1.0 - asked) / map.members.len() as f64)));
+                let own = all * (1.0 - asked) / map.members.len() as f64;
+                report.direct.push((shard, stride * count(own / f64::from(stride))));
             }
             if mine {
                 let (lookups, writes) = (count(all * asked), count(rate * WRITES_PER_LOOKUP));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hotshard_format::MAX_VALUE;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
-use hotshard_format::lateness::{LINK_SLACK, Reading};
+use hotshard_format::lateness::{LINK_SLACK, Reading, most_within};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::{Counters, Map, PoolLink};
@@ -42,9 +42,14 @@ pub const BULKY: u32 = 128 << 10;
 
 /// While a server is slow, its reads are looked over this often.
 const HEDGE_EVERY: Duration = Duration::from_millis(2);
+/// A link that works may keep a frame waiting for this many times the usual queueing.
+const BURST: u32 = 8;
 /// Hedged reads may be one part in this many of what the pool sends, and may run this many bytes ahead.
 const HEDGE_SHARE: usize = 32;
 const HEDGE_AHEAD: usize = 4 << 20;
+
+/// Queues this long have taken all of an auction's time.
+const SATURATED: Duration = Duration::from_millis(10);
 
 /// The servers' round trips are compared this often.
 const COMPARE_EVERY: Duration = Duration::from_millis(20);
@@ -135,10 +140,29 @@ impl<T: Token> Pool<T> {
         self.position(id).is_some_and(|at| self.servers[at].is_healthy())
     }
 
+    /// Whether every server that is up is healthy, and stays so if it is watched now.
+    pub fn is_on_time(&self, now: Moment) -> bool {
+        let mut up = self.servers.iter().filter(|server| server.up);
+        self.broken.is_empty() && up.all(|server| server.is_healthy() && server.overdue_at() > now)
+    }
+
     /// Whether the server is healthy, and not far later than the others.
     #[inline]
     pub fn is_prompt(&self, id: ServerId) -> bool {
         self.position(id).is_some_and(|at| self.servers[at].is_prompt())
+    }
+
+    /// Whether the server is ready, and owes under half of what it may be asked for.
+    pub fn is_half_empty(&self, id: ServerId) -> bool {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.is_some_and(|it| it.ready && it.short_of_half() > 0)
+    }
+
+    /// The bytes that the reader may ask a server for. It fills only half of a link that has a queue, since
+    /// full links hold back the origin's jobs and the reads that writes need.
+    pub fn room(&self, id: ServerId) -> usize {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.filter(|it| it.queueing() >= SATURATED / 2).map_or(usize::MAX, Server::short_of_half)
     }
 
     /// Orders servers for a read, the best first.
@@ -151,6 +175,15 @@ impl<T: Token> Pool<T> {
     pub fn is_stuck(&self, id: ServerId, now: Moment) -> bool {
         let server = self.position(id).map(|at| &self.servers[at]);
         server.is_none_or(|server| !server.ready || server.slow && server.has_stopped(now))
+    }
+
+    /// Whether an append that waits for this server should be made again elsewhere. Where all links have queues, a
+    /// short silence is only another node's burst, and a second append would add to those queues and to cleaning.
+    pub fn is_worth_leaving(&self, id: ServerId, now: Moment) -> bool {
+        let others = self.servers.iter().filter(|it| it.id != id && it.ready && !it.late);
+        let usual = || most_within(others.map(Server::queueing)).unwrap_or_default();
+        self.is_stuck(id, now)
+            && self.silence(id, now).is_none_or(|it| it >= (BURST * usual()).min(SILENT))
     }
 
     /// For how long a server that is ready has owed a reply and sent none.
@@ -492,7 +525,11 @@ impl<T: Token> Pool<T> {
         sum / count.max(1)
     }
 
-    /// The same for one server.
+    pub fn has_long_queues(&self) -> bool {
+        self.queueing() >= SATURATED
+    }
+
+    /// The [queueing](Self::queueing) at one server.
     pub fn queueing_at(&self, id: ServerId) -> Duration {
         self.position(id).map_or(Duration::ZERO, |at| self.servers[at].queueing())
     }

@@ -20,6 +20,10 @@ const FRAME_BYTES: usize = 256 << 10;
 
 /// The bytes of replies that a link may always be asked for.
 pub const LEAST_WINDOW: usize = 64 << 10;
+/// A link is full when its queue is about this long.
+const SPAN_MILLIS: u64 = 25;
+/// No more of a round trip counts as distance. A link that was opened in an overload has seen none without a queue.
+const FARTHEST_MILLIS: u64 = 4 * SPAN_MILLIS;
 
 /// The bounds on how long a reply may take before reads and appends go elsewhere.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
@@ -76,11 +80,13 @@ pub struct Server<T> {
     open_at: usize,
     open_reply: usize,
     /// The replies that have not come.
-    pub replies: Window<25>,
+    pub replies: Window<SPAN_MILLIS>,
     pub backlog: Backlog,
     round_trip: Duration,
     /// On this connection.
     least_round_trip: Option<Duration>,
+    /// The further windows that it takes to fill a link of that length.
+    distance: usize,
     spare: Vec<Tokens<T>>,
 }
 
@@ -102,7 +108,12 @@ impl<T: Token> Server<T> {
     /// Whether the replies that it owes are `times` what it should be asked for at once.
     #[inline]
     pub fn is_full(&self, times: usize) -> bool {
-        self.replies.is_full(LEAST_WINDOW, times)
+        self.replies.is_full(LEAST_WINDOW, times * (1 + self.distance))
+    }
+
+    /// The bytes that would make it half full.
+    pub fn short_of_half(&self) -> usize {
+        (self.replies.size(LEAST_WINDOW) / 2).saturating_sub(self.replies.in_flight())
     }
 
     /// Whether verbs with this token may be sent now. Requests that end at their deadline leave
@@ -160,8 +171,11 @@ impl<T: Token> Server<T> {
         let sent = self.sent.pop_front()?;
         self.round_trip = (self.round_trip * 15 + (now - sent.at)) / 16;
         self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
-        let wait = (now - sent.at).saturating_sub(self.least_round_trip.unwrap_or_default());
-        self.backlog.note(wait, sent.at, now);
+        let least = self.least_round_trip.unwrap_or_default();
+        // At any even rate, round trips of n spans keep n² windows in flight.
+        let full_at = FARTHEST_MILLIS.min(least.as_millis() as u64) + SPAN_MILLIS;
+        self.distance = (full_at.pow(2) / SPAN_MILLIS.pow(2) - 1) as usize;
+        self.backlog.note((now - sent.at).saturating_sub(least), sent.at, now);
         self.timing.note(sent.at, now);
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;

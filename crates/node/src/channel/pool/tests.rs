@@ -1,5 +1,26 @@
 use super::*;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+
+impl Pool<Purpose> {
+    pub fn add_healthy(&mut self, id: ServerId) {
+        let mut server = Server::new(id, Moment::default());
+        server.ready = true;
+        self.servers.push(server);
+    }
+
+    /// Its one server has once sent these `bytes` in a millisecond, and has since taken so many.
+    pub fn answering(bytes: u32, millis: u64) -> Self {
+        let mut pool = Self::default();
+        pool.add_healthy(ServerId(0));
+        let server = &mut pool.servers[0];
+        for millis in std::iter::once(1).chain([millis; 200]) {
+            server.push(&[Verb::Read { offset: 0, length: bytes }], Purpose::Nothing);
+            server.depart(server.heard);
+            server.answered(server.heard + Duration::from_millis(millis));
+        }
+        pool
+    }
+}
 
 /// The coordinators would take that for links that are healing, and wait before they leave anyone out.
 #[test]
@@ -13,5 +34,25 @@ fn a_new_member_does_not_regain_a_server_just_because_that_is_marked_up() {
         map.servers.insert(id, row);
         pool.follow(&map, now, &mut Links::default());
         assert_eq!(pool.silent(now), [id]);
+    }
+}
+
+/// The reader goes on there, so the lookups that it refers to the origin would never get their turn.
+#[test]
+fn distant_links_are_congested_only_once_they_have_queues() {
+    let at = |millis| Moment::default() + Duration::from_millis(millis);
+    for (least, queue) in [1, 20, 35, 100].into_iter().flat_map(|it| [(it, 8), (it, 35)]) {
+        let mut pool = Pool::<Purpose>::default();
+        (0..2).for_each(|id| pool.add_healthy(ServerId(id)));
+        for server in &mut pool.servers {
+            for millis in 0..=1000 {
+                server.push(&[Verb::Read { offset: 0, length: 100_000 }], Purpose::Nothing);
+                server.depart(at(millis));
+                if millis == least || millis > least + queue {
+                    server.answered(at(millis));
+                }
+            }
+        }
+        assert_eq!(pool.is_congested(at(1000)), queue > 25, "{least} ms and a queue of {queue}");
     }
 }

@@ -21,6 +21,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel::agenda::Times;
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
+use crate::channel::detour::Detour;
 use crate::channel::dial::Dial;
 use crate::channel::heartbeat::Heartbeat;
 use crate::channel::read_leases::{Grantable, ReadLeases};
@@ -43,11 +44,13 @@ pub struct Peer {
     pub incarnation: Incarnation,
 }
 
-/// The two ways that a frame can travel. On the stream it has its length before it.
+/// The ways that a frame can travel. On the stream it has its length before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     Stream,
     Datagram,
+    /// A copy of the stream, which has taken a [`Detour`].
+    Relay,
 }
 
 #[derive(Debug)]
@@ -115,6 +118,7 @@ pub struct Session {
     pub last_sent: Moment,
     pub(super) heartbeat: Heartbeat,
     pub last_heard: Moment,
+    pub detour: Detour,
 }
 
 /// What is known of the next frame.
@@ -303,13 +307,14 @@ impl Session {
             let Head { number, confirmed, flags, .. } = *early;
             *early = Head { number, confirmed, flags, ..head };
         }
-        if !next.on_stream && self.fits_datagrams() {
+        let is_direct = self.detour.via.is_none();
+        if is_direct && !next.on_stream && self.fits_datagrams() {
             let frames = self.kept.range(self.sent..).map(|kept| &kept.bytes[..]).chain(bare);
             frames.for_each(|frame| send(Way::Datagram, &frame[frame::PREFIX..]));
         } else {
             self.stream(bare, &mut send);
         }
-        if let Some(length) = self.path.probe_due(terms.now) {
+        if is_direct && let Some(length) = self.path.probe_due(terms.now) {
             let mut probe = vec![0; frame::PREFIX + length];
             Self::write_head(Head { flags: Head::BARE, ..Head::default() }, &mut probe);
             send(Way::Datagram, &probe[frame::PREFIX..]);
@@ -380,8 +385,14 @@ impl Session {
 
     /// Starts over on a new link.
     pub fn reconnected(&mut self, now: Moment) {
+        self.stream_anew(now);
+        (self.path, self.heartbeat.heard) = (DatagramPath::default(), now);
+    }
+
+    /// Has the stream carry all frames that are not confirmed once more.
+    pub(super) fn stream_anew(&mut self, now: Moment) {
         (self.streamed, self.due, self.last_heard) = (0, now, now);
-        (self.path, self.lost_at) = (DatagramPath::default(), Moment::NEVER);
+        (self.lost_at, self.next.on_stream) = (Moment::NEVER, true);
     }
 
     /// Lets the present link have datagrams with bodies up to this long.
@@ -397,10 +408,15 @@ impl Session {
         if is_early && way == Way::Stream || confirmed > self.confirmed + self.sent as u64 {
             return None;
         }
-        // Datagrams must not make a link seem alive whose stream has stalled.
-        if way == Way::Stream || self.streamed == 0 || confirmed > self.confirmed {
-            self.last_heard = now;
-            self.dial.works();
+        match way {
+            Way::Relay if is_early => return Some(false),
+            Way::Relay => self.last_heard = now,
+            // Datagrams must not make a link seem alive whose stream has stalled, either way.
+            Way::Datagram if is_early || self.streamed > 0 && confirmed <= self.confirmed => {}
+            Way::Datagram | Way::Stream => {
+                (self.last_heard, self.heartbeat.heard) = (now, now);
+                self.dial.works();
+            }
         }
         if is_early || head.has(Head::MISSED) {
             self.missed_at = now;

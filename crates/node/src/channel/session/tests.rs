@@ -133,6 +133,21 @@ fn short_frames_leave_as_datagrams_and_long_ones_on_the_stream() {
     }
 }
 
+#[test]
+fn datagrams_that_overtake_a_stalled_stream_do_not_keep_its_link_alive() {
+    let mut pair = Pair::new();
+    for (millis, bytes) in [(0, 2000), (500, 100)] {
+        pair.millis = millis;
+        pair.say(0, bytes);
+        pair.flush(0);
+    }
+    let datagram = pair.ends[1].datagrams.pop().unwrap();
+    pair.deliver(1, Way::Datagram, &datagram);
+    assert!(pair.ends[1].session.is_suspect(at(500)));
+    pair.deliver_stream(1);
+    assert!(!pair.ends[1].session.is_suspect(at(500)));
+}
+
 proptest! {
     /// Datagrams are lost, repeated and reordered, and links break. In the end no datagram gets through.
     #[test]

@@ -11,6 +11,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::{Cursor, Message};
 use hotshard_format::record::Record;
+use hotshard_format::slot::Slot;
 use hotshard_format::write::Error;
 use rustc_hash::FxHashSet;
 
@@ -21,16 +22,35 @@ use self::walk::Walk;
 use super::{Origin, Pause, Running, Work, failed, request_of, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::purpose::Reader;
+use crate::context::purpose::{Purpose, Reader};
 use crate::{Done, Entry, Page};
 
 /// For how long a page is added to, at most. It then ends with the keys that it has.
 const GATHERING: Duration = Duration::from_millis(25);
 
+/// How much of each record a scan reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Depth {
+    Values,
+    Keys,
+}
+
+impl Depth {
+    /// A record of over this size nearly always has a long value, and so a start that can be checked alone.
+    const LONG: u32 = 8 << 10;
+    /// The start of any record but one with a very long key.
+    const START: u32 = 512;
+
+    fn bytes_of(self, slot: Slot) -> u32 {
+        if self == Self::Keys && slot.size() > Self::LONG { Self::START } else { slot.size() }
+    }
+}
+
 pub struct Scanning {
     start: Cursor,
     /// The keys wanted on the page, or zero for a count.
     wanted: u32,
+    depth: Depth,
     stage: Stage,
     /// Tells the reads of this try at the page from those of earlier ones.
     attempt: u32,
@@ -61,8 +81,13 @@ impl Scanning {
         Box::new(Self { start: Cursor(cursor), wanted: count.max(1), ..*Self::count() })
     }
 
+    pub fn keys(cursor: u64, count: u32) -> Box<Self> {
+        Box::new(Self { depth: Depth::Keys, ..*Self::page(cursor, count) })
+    }
+
     pub fn count() -> Box<Self> {
-        Box::new(Self { start: Cursor(0), wanted: 0, stage: Stage::Due, attempt: 0 })
+        let (start, depth) = (Cursor(0), Depth::Values);
+        Box::new(Self { start, wanted: 0, depth, stage: Stage::Due, attempt: 0 })
     }
 
     pub fn failed(&self, error: Error) -> Done {
@@ -154,9 +179,11 @@ impl Origin {
         let (job, part) = split(request);
         let Some(running) = self.jobs.get(job) else { return };
         let until = running.arrived + GATHERING.min((running.deadline - running.arrived) / 2);
-        let Some(walk) = self.walk(job) else { return };
+        let Some(Scanning { stage: Stage::Walking(walk), depth, .. }) = self.scanning(job) else {
+            return;
+        };
         let has_time = ctx.now < until || walk.is_count();
-        if walk.take(part, reply, has_time) {
+        if walk.take(part, reply, *depth, has_time) {
             self.send_scan(ctx, request);
         } else if walk.round_is_over() {
             match walk.end_round() && has_time {
@@ -179,14 +206,18 @@ impl Origin {
     }
 
     fn read_page(&mut self, ctx: &mut Context, job: u64) {
-        let Some(Scanning { stage, attempt, .. }) = self.scanning(job) else { return };
+        let Some(Scanning { stage, attempt, depth, .. }) = self.scanning(job) else { return };
         let Stage::Waiting(walk) = std::mem::replace(stage, Stage::Due) else { return };
         let page = Page { entries: Vec::new(), cursor: walk.next.unwrap_or_default().0 };
         *stage =
             Stage::Reading(Reading { page, unread: walk.haul.slots.len(), ..Reading::default() });
         let request = request_of(job, 0);
         let reads = walk.haul.slots.iter().try_for_each(|&(slot, version)| {
-            ctx.read_known_record(slot, version, Reader::Scan(request, *attempt))
+            let (at, length) = ctx.map.known_record(slot, version).ok_or(Unreadable::ForNow)?;
+            let bytes = depth.bytes_of(slot).min(length);
+            let reader = if bytes < length { Reader::ScanStart } else { Reader::Scan };
+            let purpose = Purpose::Segment(at, reader(request, *attempt));
+            ctx.pool.read_segment(&ctx.map, at, bytes, purpose)
         });
         match reads {
             Ok(()) => self.finish_page(ctx, request),
@@ -203,6 +234,24 @@ impl Origin {
         }
     }
 
+    /// Takes in the start of one record. If that has failed its check, only the whole record tells why, so
+    /// the page is tried again with values.
+    pub fn start_scanned(
+        &mut self,
+        ctx: &mut Context,
+        request: RequestId,
+        attempt: u32,
+        start: Option<Record<'_>>,
+    ) {
+        if let Some(scanning) = self.scanning(split(request).0)
+            && scanning.attempt == attempt
+            && start.is_none()
+        {
+            scanning.depth = Depth::Values;
+        }
+        self.scanned(ctx, request, attempt, start.ok_or(Unreadable::ForNow));
+    }
+
     /// Takes in one record of a page.
     pub fn scanned(
         &mut self,
@@ -212,7 +261,7 @@ impl Origin {
         record: Result<Record<'_>, Unreadable>,
     ) {
         let scanning = self.scanning(split(request).0).filter(|one| one.attempt == attempt);
-        let Some(Scanning { stage: Stage::Reading(reading), .. }) = scanning else { return };
+        let Some(Scanning { stage: Stage::Reading(reading), depth, .. }) = scanning else { return };
         let record = match record {
             Ok(record) => record,
             Err(why) => return self.page_unreadable(ctx, request, why),
@@ -220,7 +269,8 @@ impl Origin {
         if record.has_expired(ctx.doubted_from()) {
             reading.doubted.push(record.key.to_vec());
         } else {
-            let (key, value) = (record.key.to_vec(), record.value.to_vec());
+            let key = record.key.to_vec();
+            let value = if *depth == Depth::Keys { Vec::new() } else { record.value.to_vec() };
             let Record { kind, expires, .. } = record;
             reading.page.entries.push(Entry { key, kind, value, expires });
         }

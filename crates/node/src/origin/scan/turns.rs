@@ -31,7 +31,7 @@ impl Origin {
                 reading.iter().map(|page| page.1).sum::<usize>() < ctx.pool.bulk_window();
             self.pages.reading = reading;
             if let Some(Stage::Waiting(walk)) = self.stage_of(page) {
-                let bytes = walk.haul.slots.iter().map(|(slot, _)| slot.size() as usize).sum();
+                let bytes = walk.haul.bytes as usize;
                 let running = self.jobs.get(job).expect("it has a stage");
                 if has_room {
                     self.pages.reading.push_back((page, bytes));
@@ -70,6 +70,7 @@ mod tests {
     fn walked(origin: &mut Origin, ctx: &mut Context) -> u64 {
         let mut walk = Walk::new(Cursor(0), 9, 1);
         walk.haul.slots.push((Slot::in_batch(1, 0, MIB, false), ctx.map.version));
+        walk.haul.bytes = MIB.into();
         let job = scan(origin, ctx, Stage::Walking(walk));
         origin.end_walk(ctx, job);
         job

@@ -12,6 +12,7 @@ use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::Slot;
 
+use super::Depth;
 use crate::Page;
 
 /// The most shards in a round, and how much wider each round is than the last.
@@ -36,7 +37,8 @@ pub struct Reply<'a> {
 pub struct Haul {
     pub keys: u64,
     pub slots: Vec<(Slot, MapVersion)>,
-    bytes: u64,
+    /// What is to be read of their records.
+    pub bytes: u64,
 }
 
 impl Haul {
@@ -128,14 +130,15 @@ impl Walk {
     }
 
     /// Takes in a strand's reply, and says whether that strand is to ask again.
-    pub fn take(&mut self, part: usize, reply: Reply, has_time: bool) -> bool {
+    pub(super) fn take(&mut self, part: usize, reply: Reply, depth: Depth, has_time: bool) -> bool {
         let (missing, strand) = (self.missing(), &mut self.strands[part]);
         if reply.whole {
             strand.haul = Haul::default();
         }
         strand.haul.keys += u64::from(reply.keys);
         strand.haul.slots.extend(reply.slots.iter().map(|&slot| (slot, strand.version)));
-        strand.haul.bytes += reply.slots.iter().map(|slot| u64::from(slot.size())).sum::<u64>();
+        strand.haul.bytes +=
+            reply.slots.iter().map(|slot| u64::from(depth.bytes_of(*slot))).sum::<u64>();
         (strand.steward, strand.ended) = (None, reply.next.is_none());
         strand.cursor = reply.next.unwrap_or(strand.cursor);
         let goes_on = !strand.ended && has_time && !strand.haul.is_full(missing);
@@ -211,7 +214,7 @@ mod tests {
                 while let Some(part) = parts.pop() {
                     let (whole, slots, next) = answer(keys, walk.strands[part].cursor);
                     let reply = Reply { whole, keys: slots.len() as u32, slots: &slots, next };
-                    parts.extend(walk.take(part, reply, has_time).then_some(part));
+                    parts.extend(walk.take(part, reply, Depth::Values, has_time).then_some(part));
                     requests += 1;
                 }
                 assert!(walk.round_is_over());
@@ -239,7 +242,8 @@ mod tests {
             let counted = (0..walk.survey().unwrap_or_default().end).filter(|shard| shard % 50 > 0);
             walk.take_tallies(&Vec::from_iter(counted.map(|shard| (ShardId(shard), 3))));
             for part in 0..walk.strands.len() {
-                walk.take(part, Reply { whole: true, keys: 3, slots: &[], next: None }, true);
+                let reply = Reply { whole: true, keys: 3, slots: &[], next: None };
+                walk.take(part, reply, Depth::Values, true);
                 requests += 1;
             }
             walk.end_round();

@@ -14,12 +14,12 @@ use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Proposal, SegmentState, Stale, Writers};
 
-use crate::advance::Advancing;
 use crate::context::Context;
+use crate::context::purpose::Purpose;
 use crate::log_reader::{Checked, Found, LogReader};
 use crate::pace::{Every, Pace};
-use crate::purpose::Purpose;
 use crate::recovery::Changes;
+use crate::recovery::advance::Advancing;
 use crate::steward::log::missed::Missed;
 use crate::steward::log::segments::Segments;
 use crate::steward::shard::load::bulk_rate;

@@ -7,8 +7,8 @@ use hotshard_format::slot::Slot;
 use hotshard_format::write::{Error, Outcome};
 
 use super::streams::Stream;
-use crate::owned_record::OwnedRecord;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
+use crate::steward::owned_record::OwnedRecord;
 
 pub type Reply = (Asker, Result<Outcome, Error>);
 
@@ -31,6 +31,14 @@ impl Change {
     }
 }
 
+/// A [`Change`] as it is kept.
+#[derive(Clone, Copy)]
+pub enum Effect {
+    Relocation,
+    /// With which of the batch's records to cache.
+    Value(Option<u32>),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
     Uncommitted,
@@ -48,8 +56,7 @@ pub struct Logged {
     pub old: Slot,
     /// Relative to the batch until that is committed.
     pub new: Slot,
-    pub progress: Progress,
-    pub change: Change,
+    pub effect: Effect,
     /// Which of the batch's replies wait for it.
     pub replies: Range<u32>,
 }
@@ -57,5 +64,19 @@ pub struct Logged {
 #[derive(Default)]
 pub struct Changes {
     pub list: Vec<Logged>,
+    /// One for each. They lie apart, so that the answers to swaps touch little memory.
+    pub progress: Vec<Progress>,
     pub replies: Vec<Reply>,
+    pub records: Vec<Option<OwnedRecord>>,
+}
+
+impl Changes {
+    #[inline]
+    pub fn keep(&mut self, change: Change) -> Effect {
+        let Change::Value(cached) = change else { return Effect::Relocation };
+        Effect::Value(cached.map(|record| {
+            self.records.push(Some(record));
+            self.records.len() as u32 - 1
+        }))
+    }
 }

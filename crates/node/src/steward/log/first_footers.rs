@@ -11,9 +11,9 @@ use hotshard_map::{Extents, Proposal};
 use super::footers::Footing;
 use super::retry_pause;
 use crate::context::Context;
-use crate::log_reader::Reply;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
 use crate::pace::Every;
-use crate::purpose::Purpose;
 
 /// The writes to one segment's replicas, once they are sent.
 #[derive(Default)]

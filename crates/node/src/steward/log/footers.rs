@@ -12,7 +12,7 @@ use hotshard_wire::verb::Verb;
 
 use super::Log;
 use crate::context::Context;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
 
 /// A footer for both replicas of one segment.
 pub struct Footing {

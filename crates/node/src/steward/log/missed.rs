@@ -8,9 +8,9 @@ use hotshard_format::ids::BatchNumber;
 use hotshard_format::rules::{Rule, upheld};
 
 use crate::context::Context;
+use crate::context::tokens::Swap;
 use crate::steward::log::Log;
 use crate::steward::log::catch_up::CatchUp;
-use crate::steward::log::write_back::Swap;
 
 #[derive(Default)]
 pub struct Missed {

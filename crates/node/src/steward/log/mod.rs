@@ -35,10 +35,10 @@ use hotshard_map::{Map, Shard};
 use hotshard_wire::verb::Verb;
 
 use crate::channel::window::Window;
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
+use crate::context::purpose::Purpose;
 use crate::pace::{Every, Pace};
-use crate::purpose::Purpose;
 use crate::steward::log::changes::Changes;
 use crate::steward::log::footers::Footing;
 use crate::steward::log::growth::Growth;
@@ -46,7 +46,7 @@ use crate::steward::log::segments::{Segments, capacity, is_usable};
 use crate::steward::log::streams::{OpenBatch, Stream, Streams};
 use crate::steward::log::trim::NextTrim;
 
-/// A batch is closed once it is this long, or an eighth of a segment.
+/// The open batches are closed once one is this long, or all are an eighth of a segment.
 const BATCH_BYTES: usize = 128 << 10;
 /// The most that an entry for a missed change takes in a batch.
 const MISSED_BYTES: usize = 56;
@@ -73,7 +73,8 @@ struct Closed {
     /// The servers that have not answered it.
     awaited: ArrayVec<ServerId, 2>,
     committed: bool,
-    /// Given back once all are published.
+    /// It is the last of its cycle.
+    ends_cycle: bool,
     changes: Changes,
     unpublished: usize,
     /// The swaps that they wait for, and from when each is published without waiting for the others.
@@ -86,6 +87,11 @@ struct Closed {
 }
 
 impl Closed {
+    /// Where both replicas have it.
+    fn stored_at(&self) -> Option<Address> {
+        self.address.filter(|_| self.awaited.is_empty())
+    }
+
     fn is_in_tables(&self) -> bool {
         self.unpublished == 0 && self.swaps == 0
     }
@@ -147,8 +153,9 @@ impl Log {
     #[inline]
     pub fn is_crowded(&self, ctx: &Context) -> bool {
         let least = long_batch(&ctx.map);
-        // A recovery takes many round trips on the same links, and writes are in doubt until it ends.
-        let recovering = || ctx.map.recoveries.values().any(|row| !row.done);
+        // An eviction and its recovery take many round trips on the same links, and writes are in doubt meanwhile.
+        let recovering =
+            || ctx.peers.forebode_recovery() || ctx.map.recoveries.values().any(|row| !row.done);
         self.window.is_full(least, 1) || self.window.is_over_a_quarter(least) && recovering()
     }
 
@@ -210,6 +217,11 @@ impl Log {
         (BatchNumber(first.0 + nth), batch)
     }
 
+    #[inline]
+    pub fn count_written(&mut self, stream: Stream, bytes: usize) {
+        self.open.count_written(stream, bytes);
+    }
+
     /// Adds a missed change to the open batch, or else asks for a segment with room for it.
     pub fn add_missed(&mut self, ctx: &Context, update: Update) -> Option<BatchNumber> {
         self.add_entry(ctx, (Stream::Missed, MISSED_BYTES), &Entry::Missed(update))
@@ -235,7 +247,9 @@ impl Log {
 
     #[inline]
     pub fn close_if_long(&mut self, ctx: &Context) {
-        if self.open.length() >= long_batch(&ctx.map) {
+        if self.open.lengths().any(|length| length >= BATCH_BYTES)
+            || self.open.length() >= ctx.map.settings.segment_bytes as usize / 8
+        {
             self.close(ctx);
         }
     }
@@ -266,6 +280,12 @@ impl Log {
             };
             self.closed.push_back(closed);
         }
+        self.open.review(4 * long_batch(&ctx.map));
+    }
+
+    pub fn end_cycle(&mut self, ctx: &Context) {
+        self.close(ctx);
+        self.closed.back_mut().into_iter().for_each(|last| last.ends_cycle = true);
     }
 
     /// Appends every closed batch that has no place or waits on a stuck server.
@@ -278,7 +298,7 @@ impl Log {
         {
             let hedge = closed.address.is_some();
             let is_late =
-                || closed.awaited.iter().any(|&server| ctx.pool.is_stuck(server, ctx.now));
+                || closed.awaited.iter().any(|&server| ctx.pool.is_worth_leaving(server, ctx.now));
             if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
                 continue;
             }
@@ -368,6 +388,7 @@ impl Log {
         {
             self.bytes -= closed.length;
             self.finished = self.finished.next();
+            self.recycle(closed.changes);
         }
         if self.trimming.due(ctx.now, TRIM_EVERY) {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);

@@ -5,17 +5,29 @@ use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 
-use super::Log;
 use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
-use super::write_back::{Swap, WriteBack};
+use super::write_back::WriteBack;
+use super::{Log, long_batch};
 use crate::context::Context;
 use crate::steward::RECHECK;
 
-/// The lists of this many published batches are kept for use again.
-const SPARES: usize = 8;
+/// The lists of this many finished batches are kept for use again.
+const SPARES: usize = 24;
 
 impl Log {
+    /// Whether the stored batches are to wait for the rest of their cycle, so that all share the frames of their swaps.
+    pub(super) fn holds_commits(&self, ctx: &mut Context) -> bool {
+        let uncommitted = self.closed.range((self.committed.0 - self.finished.0) as usize..);
+        let mut stored = uncommitted.take_while(|it| it.stored_at().is_some()).peekable();
+        let Some(until) = stored.peek().map(|first| first.at + ctx.gathering) else { return false };
+        let holds = ctx.now < until
+            && !self.window.is_over_a_quarter(long_batch(&ctx.map))
+            && !stored.any(|it| it.ends_cycle);
+        ctx.wake_at(if holds { until } else { Moment::NEVER });
+        holds
+    }
+
     /// Commits the next batch if it can be, and returns its place. Its changes are to be given back
     /// to [`Self::begin_swaps`].
     pub(super) fn next_committed(
@@ -28,9 +40,8 @@ impl Log {
         let end =
             if upheld(Rule::CommitInOrder) { self.committed.next() } else { self.open_number() };
         (self.committed.0..end.0).map(BatchNumber).find_map(|number| {
-            let closed =
-                self.get(number).filter(|closed| closed.awaited.is_empty() && !closed.committed)?;
-            let address = closed.address?;
+            let closed = self.get(number).filter(|closed| !closed.committed)?;
+            let address = closed.stored_at()?;
             closed.committed = true;
             let (stream, batch) = (closed.stream, std::mem::take(&mut closed.batch));
             let (length, at, changes) =
@@ -42,7 +53,6 @@ impl Log {
         })
     }
 
-    /// The batches of one cycle share the frames of their swaps, so those leave once the last is committed.
     pub(super) fn begin_swaps(
         &mut self,
         ctx: &mut Context,
@@ -53,8 +63,11 @@ impl Log {
         let closed = self.get(number).expect("it has just been committed");
         (closed.changes, closed.awaited_swaps) = (changes, awaited);
         (closed.swaps, closed.splits_at) = (closed.swaps + swaps, ctx.now + RECHECK);
-        let at = closed.at;
-        ctx.pool_is_due |= self.get(number.next()).is_none_or(|next| next.at > at);
+        ctx.pool_is_due = true;
+    }
+
+    pub(super) fn change(&self, batch: BatchNumber, nth: u32) -> &Logged {
+        &self.closed[(batch.0 - self.finished.0) as usize].changes.list[nth as usize]
     }
 
     pub(super) fn owes_swap(&mut self, number: BatchNumber) {
@@ -63,15 +76,18 @@ impl Log {
 
     /// Takes note that a swap is owed no more, and perhaps that its change need not wait for that table.
     #[inline]
-    pub(super) fn swapped(&mut self, swap: &Swap, releases: bool) {
-        let closed = self.get(swap.batch).expect("a batch that owes a swap is not finished");
+    pub(super) fn swapped(&mut self, (batch, nth): (BatchNumber, u32), releases: bool) {
+        let closed = self.get(batch).expect("a batch that owes a swap is not finished");
         closed.swaps -= 1;
         closed.awaited_swaps -= usize::from(releases);
-        if releases
-            && let Progress::Awaits(tables) = &mut closed.changes.list[swap.nth as usize].progress
-        {
+        if releases && let Progress::Awaits(tables) = &mut closed.changes.progress[nth as usize] {
             *tables -= 1;
         }
+    }
+
+    pub fn owes_replies(&self) -> bool {
+        let skip = self.published.0.saturating_sub(self.finished.0) as usize;
+        self.closed.range(skip..).any(|it| it.unpublished > 0 && !it.changes.replies.is_empty())
     }
 
     pub(super) fn owes_missed(&mut self, number: BatchNumber) {
@@ -99,16 +115,21 @@ impl Log {
             }
             if closed.unpublished > 0 {
                 ctx.wake_at(closed.splits_at);
-                continue;
-            }
-            let mut changes = std::mem::take(&mut closed.changes);
-            if self.spare_changes.len() < SPARES {
-                changes.list.clear();
-                changes.replies.clear();
-                self.spare_changes.push(changes);
+            } else {
+                // They are still in the processor's cache.
+                closed.changes.replies.clear();
+                closed.changes.records.clear();
             }
         }
         self.raise_watermark(ctx);
+    }
+
+    pub(super) fn recycle(&mut self, mut changes: Changes) {
+        if self.spare_changes.len() < SPARES {
+            changes.list.clear();
+            changes.progress.clear();
+            self.spare_changes.push(changes);
+        }
     }
 
     pub(super) fn raise_watermark(&mut self, ctx: &mut Context) {
@@ -126,20 +147,23 @@ impl Log {
     /// Gives up the unpublished changes of a shard that this node has lost.
     pub fn abandon(&mut self, ctx: &Context, shard: ShardId) {
         self.close(ctx);
-        let all = self.closed.iter_mut().flat_map(|closed| &mut closed.changes.list);
-        for logged in all.filter(|it| it.of.shard() == shard && it.progress != Progress::Published)
-        {
-            logged.progress = Progress::Abandoned;
+        for Changes { list, progress, .. } in self.closed.iter_mut().map(|it| &mut it.changes) {
+            for (logged, progress) in list.iter().zip(progress) {
+                if logged.of.shard() == shard && *progress != Progress::Published {
+                    *progress = Progress::Abandoned;
+                }
+            }
         }
     }
 
     /// The changes that are logged and may yet be published, each with its batch.
     pub fn unpublished(&self) -> impl Iterator<Item = (BatchNumber, &Logged)> {
         let batches = self.closed.iter().map(|closed| &closed.changes).chain(self.open.changes());
-        let all = (self.finished.0..)
-            .zip(batches)
-            .flat_map(|(number, it)| it.list.iter().map(move |it| (BatchNumber(number), it)));
-        all.filter(|(_, it)| matches!(it.progress, Progress::Uncommitted | Progress::Awaits(_)))
+        (self.finished.0..).zip(batches).flat_map(|(number, it)| {
+            let all = it.list.iter().zip(&it.progress);
+            all.filter(|(_, it)| matches!(it, Progress::Uncommitted | Progress::Awaits(_)))
+                .map(move |(logged, _)| (BatchNumber(number), logged))
+        })
     }
 
     /// Each batch's counts agree with its changes and with what write-back still holds.
@@ -153,9 +177,9 @@ impl Log {
         write_back.unsent().for_each(|swap| counts[at(swap.batch)][1] += 1);
         for (closed, [missed, unsent]) in self.closed.iter().zip(counts) {
             let (mut unpublished, mut awaited) = (0, 0);
-            for logged in &closed.changes.list {
-                unpublished += usize::from(logged.progress != Progress::Published);
-                match logged.progress {
+            for &progress in &closed.changes.progress {
+                unpublished += usize::from(progress != Progress::Published);
+                match progress {
                     Progress::Uncommitted => assert!(!closed.committed),
                     Progress::Awaits(tables) => awaited += usize::from(tables),
                     Progress::Published => assert!(closed.committed),

@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 
 use crate::channel::pool::Pool;
 use crate::context::Context;
-use crate::pace::Every;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::pace::{Every, Rate};
 use crate::steward::Steward;
 use crate::steward::log::first_footers::{FirstFooters, Preparer};
 use crate::steward::log::footers::Trimmed;
@@ -24,6 +24,8 @@ use crate::steward::log::streams::Stream;
 /// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
 const AHEAD: Duration = Duration::from_millis(300);
 const MOST: usize = 16;
+/// A segment's successor is asked for about this long before it is full, so that the coordinators need not hurry.
+const NOTICE: Duration = Duration::from_millis(100);
 /// No write begins while this many closed segments are unsealed, since a recovery has to read them all.
 const UNSEALED: usize = 80;
 /// A segment that has taken no missed change for this long is for any stream again.
@@ -78,12 +80,16 @@ pub struct Segments {
     /// The oldest first.
     open: Vec<Open>,
     filled: VecDeque<Moment>,
+    /// Of bytes.
+    appending: Rate,
     /// Something changed that may call for more segments.
     stale: bool,
     /// A segment with no more room than this is no spare.
     wanted: usize,
     /// What it has last seen of [`hotshard_map::Map::packed`].
     packed: Option<MapVersion>,
+    /// It has all the segments that it wants, and lacks only a successor for one.
+    is_ahead: bool,
     allocations: u64,
     allocating: Every,
     preparer: Preparer,
@@ -145,6 +151,7 @@ impl Segments {
         length: u32,
         hedge: bool,
     ) -> Option<(Address, Extents)> {
+        let notice = self.notice(ctx);
         loop {
             let first = |usable: &dyn Fn(ServerId) -> bool| {
                 let fit = self.open.iter().enumerate().filter(|(_, open)| {
@@ -169,13 +176,20 @@ impl Segments {
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
                 }
                 open.stream.get_or_insert(stream);
-                self.stale |= self.packed.is_some();
+                self.stale |= self.packed.is_some() || open.room(ctx) <= notice;
+                self.appending.count(length.into(), ctx.now);
                 return Some((address, open.replicas.clone()));
             }
             assert!(address.offset > 0, "a batch fits in an empty segment");
             (open.closed, self.stale) = (true, true);
             self.filled.push_back(ctx.now);
         }
+    }
+
+    /// A segment with no more room than this will soon be full.
+    fn notice(&self, ctx: &Context) -> usize {
+        let soon = self.appending.per_second() * NOTICE.as_millis() as u64 / 1000;
+        (soon as usize).min(ctx.map.settings.segment_bytes as usize / 4)
     }
 
     /// Notes where a batch was committed.
@@ -282,7 +296,9 @@ impl Segments {
     }
 
     fn prepare_new(&mut self, ctx: &mut Context) {
-        let has_spare = self.open.iter().any(|it| it.takes_appends() && it.next.offset == 0);
+        let taking = || self.open.iter().filter(|it| it.takes_appends());
+        let streams = LEAST_SPARES + usize::from(!ctx.map.feed.ledgers.is_empty());
+        let has_spare = taking().count() >= streams || taking().any(|it| it.next.offset == 0);
         let open = self.open.iter_mut().filter(|open| !open.closed);
         let new = open.filter_map(|it| Some((it.next, &it.replicas, it.first_footers.as_mut()?)));
         self.preparer.poll(ctx, new, !has_spare);
@@ -306,19 +322,23 @@ impl Segments {
         let ample = ctx.map.globals.space.has_room() && self.open.len() < UNSEALED;
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
-        let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
+        let most_extra = segments as usize / 16 / ctx.map.members.len();
+        let extra = self.filled.len().min(most_extra);
         // In a packed pool, the room of the other spares is what lets writes go on.
         let is_lean = ctx.map.packed.is_some();
         let for_feed = usize::from(!ctx.map.feed.ledgers.is_empty());
         let wanted =
             if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
         // So the next is asked for before the one is full.
-        let early = if ample && is_lean { ctx.map.settings.segment_bytes as usize / 4 } else { 0 };
-        let spares = || {
-            self.open.iter().filter(|open| {
-                open.room(ctx) > self.wanted.max(early) && !(ample && open.is_for_missed())
-            })
+        let early = match (ample, is_lean) {
+            (true, true) => ctx.map.settings.segment_bytes as usize / 4,
+            (true, false) if extra < most_extra => self.notice(ctx),
+            _ => 0,
         };
+        let is_spare = |open: &Open, early: usize| {
+            open.room(ctx) > self.wanted.max(early) && !(ample && open.is_for_missed())
+        };
+        let spares = || self.open.iter().filter(|open| is_spare(open, early));
         let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let mut avoid = Vec::new();
         if ample && !is_lean && spares().count() > 0 && spares().count() < wanted + 2 {
@@ -327,9 +347,17 @@ impl Segments {
             avoid.extend(common.filter(can_avoid).map(Some));
         }
         avoid.resize(avoid.len().max(wanted.saturating_sub(spares().count())), None);
+        let is_ahead =
+            avoid == [None] && self.open.iter().filter(|open| is_spare(open, 0)).count() >= wanted;
+        if std::mem::replace(&mut self.is_ahead, is_ahead && !is_lean) && !self.is_ahead {
+            self.allocating.reset();
+        }
         self.stale = !avoid.is_empty();
         if self.stale && self.allocating.proposal_due(ctx.now) {
-            ctx.proposals.push(Proposal::Allocate { ordinal, avoid });
+            ctx.proposals.push(match self.is_ahead {
+                true => Proposal::AllocateAhead { ordinal },
+                false => Proposal::Allocate { ordinal, avoid },
+            });
         }
     }
 }

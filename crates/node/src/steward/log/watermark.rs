@@ -11,8 +11,8 @@ use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use crate::context::Context;
+use crate::context::purpose::Purpose;
 use crate::pace::Every;
-use crate::purpose::Purpose;
 
 /// A post is repeated this often, since it may have been lost, damaged or overwritten by a former life's.
 const AGAIN: Duration = Duration::from_millis(50);

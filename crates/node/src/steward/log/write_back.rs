@@ -3,60 +3,49 @@
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
 //! steward has moved the slot on, finds something else and does nothing. One that finds damage, or a
 //! former table's cell that has no check, is sent again to replace that. Damage may lie over a successor's
-//! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::proof).
+//! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::context::proof).
 
-use hotshard_format::Fingerprint;
-use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
-use hotshard_format::layout::{Layout, padded};
+use hotshard_format::ids::{BatchNumber, ServerId, ShardId};
+use hotshard_format::layout::padded;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
 use hotshard_map::Extent;
-use hotshard_wire::prefetch::prefetch_whole;
+use hotshard_wire::prefetch::{prefetch_span, prefetch_whole};
 use hotshard_wire::verb::Verb;
+use rustc_hash::FxHashMap;
 
 use super::Log;
 use super::catch_up::CatchUp;
 use super::changes::{Logged, Progress};
 use super::missed::Missed;
 use super::watermark::Poster;
-use crate::advance::Advance;
 use crate::context::Context;
-use crate::proof::Held;
-use crate::purpose::Purpose;
+use crate::context::proof::Held;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::{Advance, Brief, Bundle, Swap};
 
-/// One change of one slot in one table.
-#[derive(Clone, Copy, Debug)]
-pub struct Swap {
-    pub of: Fingerprint,
-    pub batch: BatchNumber,
-    /// Which of the batch's changes it is.
-    pub nth: u32,
-    pub server: ServerId,
-    /// The birth of the tables.
-    pub born: MapVersion,
-    pub position: u32,
-    pub old: Cell,
-    /// How many bytes of a cell the table has.
-    pub width: u8,
-    pub new: Slot,
-    /// The change is not published before the table has it, or is out of use.
-    pub awaited: bool,
+impl Brief {
+    fn swap(self, server: ServerId, (batch, logged): (BatchNumber, &Logged), old: Cell) -> Swap {
+        let (Self { born, nth, width, awaited }, &Logged { of, position, new, .. }) =
+            (self, logged);
+        Swap { of, batch, nth, server, born, position, old, width, new, awaited }
+    }
 }
 
-/// The swaps for one server that are about to be sent together, each with its offset and its new cell.
+/// The same while they are gathered, each with its offset.
 #[derive(Default)]
-struct Bundle {
-    swaps: Vec<Swap>,
-    targets: Vec<(u64, Cell)>,
+struct Gathered {
+    swaps: Vec<(Brief, u64)>,
     /// The highest that a watermark has to cover there.
     version: u64,
 }
 
 #[derive(Default)]
 pub struct WriteBack {
-    /// They are empty between calls.
-    bundles: Vec<(ServerId, Bundle)>,
+    /// For the batch at hand: each server's swaps, and each change's old and new cell.
+    gathered: FxHashMap<ServerId, Gathered>,
+    cells: Vec<[Cell; 2]>,
     /// Swaps for servers that are not ready, in order. They go first when a link is back.
     unsent: Vec<Swap>,
     missed: Missed,
@@ -67,22 +56,28 @@ pub struct WriteBack {
 impl WriteBack {
     /// Takes the changes of each batch that can be committed to their shards' tables.
     pub fn follow_commits(&mut self, ctx: &mut Context, log: &mut Log) {
+        if log.holds_commits(ctx) {
+            return;
+        }
         while let Some((batch, at, mut changes)) = log.next_committed(ctx.now) {
             let (mut swaps, mut awaited) = (0, 0);
+            prefetch_span(changes.list.as_ptr().cast(), size_of_val(&changes.list[..]));
             changes.list.iter().for_each(|it| prefetch_whole(&ctx.shard(it.of.shard()).tables));
-            for (nth, logged) in (0..).zip(&mut changes.list) {
-                if logged.progress == Progress::Abandoned {
+            self.cells.resize(self.cells.len().max(changes.list.len()), Default::default());
+            for ((nth, logged), progress) in (0..).zip(&mut changes.list).zip(&mut changes.progress)
+            {
+                if *progress == Progress::Abandoned {
                     continue;
                 }
                 logged.new = logged.new.placed(at.segment, at.offset);
                 // An evicted steward may have loaded its heir's slot, but commits nothing after that.
                 assert!(logged.new.is_after(logged.old), "a slot's version only rises");
                 let (sent, awaits) = self.begin(ctx, log, (batch, nth), logged);
-                logged.progress = Progress::Awaits(awaits);
+                *progress = Progress::Awaits(awaits);
                 (swaps, awaited) = (swaps + sent, awaited + usize::from(awaits));
             }
             log.begin_swaps(ctx, batch, changes, [swaps, awaited]);
-            self.send_bundles(ctx);
+            self.send_gathered(ctx, log, batch);
         }
     }
 
@@ -93,62 +88,49 @@ impl WriteBack {
         ctx: &Context,
         log: &mut Log,
         (batch, nth): (BatchNumber, u32),
-        &Logged { of, position, old, new, .. }: &Logged,
+        logged @ &Logged { of, position, old, new, .. }: &Logged,
     ) -> (usize, u8) {
         let (tables, layout) = (&ctx.shard(of.shard()).tables, ctx.map.layout(of.shard()));
         let (born, width) = (tables.born, layout.shape().cell_bytes() as u8);
-        let (old, cell) = (layout.cell(position, old), layout.cell(position, new));
-        let swap = |Extent { server, .. }, awaited| Swap {
-            of,
-            batch,
-            nth,
-            server,
-            born,
-            position,
-            old,
-            width,
-            new,
-            awaited,
-        };
+        let old = layout.cell(position, old);
+        self.cells[nth as usize] = [old, layout.cell(position, new)];
         let mut awaited = 0;
-        for &table in &tables.replicas {
-            let is_awaited = awaited == 0 || upheld(Rule::WriteThrough);
-            awaited += u8::from(is_awaited);
-            self.bundle((table, layout), swap(table, is_awaited), cell);
+        for table in &tables.replicas {
+            let brief =
+                Brief { born, nth, width, awaited: awaited == 0 || upheld(Rule::WriteThrough) };
+            awaited += u8::from(brief.awaited);
+            let Gathered { swaps, version } = self.gathered.entry(table.server).or_default();
+            swaps.push((brief, table.offset + layout.shape().offset(position)));
+            if layout.checks.is_some() {
+                *version = new.version().max(*version);
+            }
         }
         for stale in &tables.stale {
-            awaited += u8::from(self.missed.add(log, &self.catch_up, swap(stale.replica, true)));
+            let brief = Brief { born, nth, width, awaited: true };
+            let swap = brief.swap(stale.replica.server, (batch, logged), old);
+            awaited += u8::from(self.missed.add(log, &self.catch_up, swap));
         }
         (tables.replicas.len(), awaited)
     }
 
-    #[inline]
-    fn bundle(&mut self, (table, layout): (Extent, Layout), swap: Swap, new: Cell) {
-        let at = self.bundles.iter().position(|it| it.0 == swap.server).unwrap_or_else(|| {
-            self.bundles.push((swap.server, Bundle::default()));
-            self.bundles.len() - 1
-        });
-        let Bundle { swaps, targets, version } = &mut self.bundles[at].1;
-        swaps.push(swap);
-        targets.push((table.offset + layout.shape().offset(swap.position), new));
-        if layout.checks.is_some() {
-            *version = swap.new.version().max(*version);
-        }
-    }
-
-    fn send_bundles(&mut self, ctx: &mut Context) {
-        for (server, bundle) in self.bundles.iter_mut().filter(|it| !it.1.swaps.is_empty()) {
-            let verbs = bundle.swaps.iter().zip(&bundle.targets).map(|(swap, (offset, new))| {
-                let width = usize::from(swap.width);
-                Verb::Swap { offset: *offset, expected: &swap.old[..width], new: &new[..width] }
-            });
-            let purpose = Purpose::WriteBack(bundle.swaps[..].into());
-            if !ctx.pool.send(*server, &Vec::from_iter(verbs), purpose) {
-                self.unsent.extend(&bundle.swaps);
+    fn send_gathered(&mut self, ctx: &mut Context, log: &Log, batch: BatchNumber) {
+        for (&server, Gathered { swaps, version }) in &mut self.gathered {
+            if swaps.is_empty() {
+                continue;
             }
-            self.poster.note_swap(*server, bundle.version);
-            bundle.swaps.clear();
-            bundle.targets.clear();
+            let cells = |brief: &Brief| &self.cells[brief.nth as usize];
+            let verbs =
+                swaps.iter().map(|(brief, offset)| verb(*offset, cells(brief), brief.width));
+            let sent = swaps.iter().map(|(brief, _)| (*brief, cells(brief)[0]));
+            let bundle = Bundle { batch, swaps: sent.clone().collect() };
+            if !ctx.pool.send(server, &Vec::from_iter(verbs), Purpose::WriteBack(bundle)) {
+                let whole = |(it, old): (Brief, _)| {
+                    it.swap(server, (batch, log.change(batch, it.nth)), old)
+                };
+                self.unsent.extend(sent.map(whole));
+            }
+            self.poster.note_swap(server, *version);
+            swaps.clear();
         }
     }
 
@@ -157,15 +139,20 @@ impl WriteBack {
         &mut self,
         ctx: &mut Context,
         log: &mut Log,
-        swaps: &[Swap],
-        results: Option<&[u8]>,
+        Bundle { batch, swaps }: Bundle,
+        (server, mut results): (ServerId, Option<&[u8]>),
     ) {
-        let Some(mut results) = results else { return self.unsent.extend(swaps) };
-        for swap in swaps {
-            let found = results.split_off(..usize::from(swap.width));
+        prefetch_span(swaps.as_ptr().cast(), size_of_val(&*swaps));
+        for &(brief, old) in &swaps {
+            let whole = || brief.swap(server, (batch, log.change(batch, brief.nth)), old);
+            let Some(results) = &mut results else {
+                self.unsent.push(whole());
+                continue;
+            };
+            let found = results.split_off(..usize::from(brief.width));
             let found = padded(found.expect("each swap has a result"));
-            if found == swap.old || self.follow_up(ctx, *swap, found) {
-                log.swapped(swap, swap.awaited);
+            if found == old || self.follow_up(ctx, whole(), found) {
+                log.swapped((batch, brief.nth), brief.awaited);
             }
         }
     }
@@ -201,8 +188,16 @@ impl WriteBack {
     pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
         let Some(table) = current_table(ctx, &swap) else { return self.unsent.push(swap) };
         let layout = ctx.map.layout(swap.of.shard());
-        self.bundle((table, layout), swap, layout.cell(swap.position, swap.new));
-        self.send_bundles(ctx);
+        let Swap { batch, nth, server, born, position, old, width, new, awaited, .. } = swap;
+        let cells = [old, layout.cell(position, new)];
+        let verb = verb(table.offset + layout.shape().offset(position), &cells, width);
+        let bundle = Bundle { batch, swaps: [(Brief { born, nth, width, awaited }, old)].into() };
+        if !ctx.pool.send(server, &[verb], Purpose::WriteBack(bundle)) {
+            self.unsent.push(swap);
+        }
+        if layout.checks.is_some() {
+            self.poster.note_swap(server, new.version());
+        }
     }
 
     /// Sends the swaps that had to wait, unless their tables are stale or have left the map.
@@ -218,7 +213,7 @@ impl WriteBack {
             let tables = &ctx.shard(swap.of.shard()).tables;
             let is_stale = tables.born == swap.born && tables.stale_on(swap.server).is_some();
             let is_awaited = is_stale && self.missed.add(log, &self.catch_up, swap);
-            log.swapped(&swap, swap.awaited && !is_awaited);
+            log.swapped((swap.batch, swap.nth), swap.awaited && !is_awaited);
         }
     }
 
@@ -229,7 +224,7 @@ impl WriteBack {
     }
 
     pub fn follow_map(&mut self, ctx: &mut Context) {
-        self.bundles.retain(|(server, _)| ctx.map.servers.contains_key(server));
+        self.gathered.retain(|server, _| ctx.map.servers.contains_key(server));
         self.catch_up.follow_map(ctx);
     }
 
@@ -246,6 +241,11 @@ impl WriteBack {
     }
 }
 
+#[inline]
+fn verb(offset: u64, [old, new]: &[Cell; 2], width: u8) -> Verb<'_> {
+    Verb::Swap { offset, expected: &old[..width.into()], new: &new[..width.into()] }
+}
+
 /// The swap's table, if it is in the map and not stale.
 fn current_table(ctx: &Context, swap: &Swap) -> Option<Extent> {
     let tables = &ctx.shard(swap.of.shard()).tables;
@@ -255,6 +255,7 @@ fn current_table(ctx: &Context, swap: &Swap) -> Option<Extent> {
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::Fingerprint;
     use hotshard_format::time::Moment;
 
     use super::*;

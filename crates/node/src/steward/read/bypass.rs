@@ -14,10 +14,10 @@ use hotshard_wire::verb::Verb;
 
 use crate::channel::pool::{Unreadable, word_at};
 use crate::context::Context;
-use crate::log_reader::Reply;
+use crate::context::proof::Held;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
 use crate::pace::Every;
-use crate::proof::Held;
-use crate::purpose::Purpose;
 use crate::steward::log::Log;
 use crate::steward::shard::Shards;
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::owned_record::OwnedRecord;
+use crate::steward::owned_record::OwnedRecord;
 
 /// What a write costs a key that has copies, in lookups for each member: an invalidation and the
 /// lookup that fetches the copy again.

@@ -1,15 +1,38 @@
 //! An owner's answers to a reader. They need no proof, since the reader checks its own map afterwards.
 
+use std::ops::Range;
+
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::Seat;
+use hotshard_format::ids::{Seat, ShardId};
 use hotshard_format::location::Location;
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::Slot;
 
 use super::Reads;
 use crate::channel::session::Peer;
 use crate::context::Context;
+use crate::steward::Steward;
 use crate::steward::shard::{STRIDE, Shards};
+
+impl Steward {
+    pub fn list_tags(
+        &mut self,
+        ctx: &mut Context,
+        (peer, parcel): (Peer, u64),
+        shard: ShardId,
+        buckets: Range<u32>,
+    ) {
+        let mut tags = Vec::new();
+        if let Some(index) = self.shards.get_mut(shard).map(|shard| &shard.index)
+            && buckets.clone().all(|at| at < index.buckets() && index.has_bucket(at))
+        {
+            let slots = buckets.flat_map(|at| index.slots(at)).filter(|slot| slot.is_visible());
+            tags.extend(slots.map(|slot| slot.tag()).chain([0]).flat_map(u32::to_le_bytes));
+        }
+        ctx.peers.send(peer, &Message::Located(parcel, &tags));
+    }
+}
 
 impl Reads {
     pub fn locate_all(
@@ -22,7 +45,7 @@ impl Reads {
         for stride in fingerprints.as_chunks().0.chunks(STRIDE) {
             let stride = stride.iter().map(|bytes| Fingerprint(u64::from_le_bytes(*bytes)));
             stride.clone().for_each(|of| self.sketch.prefetch(of));
-            shards.prefetch_for_lookups(stride.clone()).prefetch_searches();
+            shards.prefetch_for_lookups(stride.clone()).prefetch_homes();
             for of in stride {
                 let location = self.locate(ctx, shards, peer.seat, of);
                 location.unwrap_or(Location::Unknown).encode(&mut self.locations);
@@ -44,7 +67,8 @@ impl Reads {
         // Another reader may have bypassed the watermark for such a change.
         let is_changing = shard.is_changing(of.tag());
         (!is_changing || !upheld(Rule::LocateUnchanging)).then_some(())?;
-        let mut found = shard.index.find(of.tag())?;
+        // As with a table, the reader learns from the record whether the slot is its key's.
+        let mut found = shard.index.find_sure(of.tag(), Slot::is_visible)?;
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
         let may_grant = shard.cache.may_have(of.tag()) && shard.grants_copies() && !is_changing;
         let location = match (&found[..], shard.cache.get_mut(of.tag())) {

@@ -19,12 +19,12 @@ use hotshard_reader::Copies;
 use self::sketch::Sketch;
 use super::log::Log;
 use super::shard::{STRIDE, ShardState, Shards};
-use super::{Asker, Waiter};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::owned_record::OwnedRecord;
+use crate::context::asker::{Asker, Waiter};
+use crate::context::purpose::Reader;
 use crate::pace::Pace;
-use crate::purpose::Reader;
+use crate::steward::owned_record::OwnedRecord;
 
 /// A copy that goes unused is likely to last until its node has made this many lookups for each place.
 const LOOKUPS_FOR_PLACE: usize = 4;

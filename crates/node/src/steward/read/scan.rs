@@ -10,10 +10,10 @@ use hotshard_format::slot::Slot;
 use crate::Page;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::context::asker::{Asker, Waiter};
 use crate::steward::log::Log;
 use crate::steward::shard::Shards;
 use crate::steward::shard::index::{Index, PAGE_BUCKETS};
-use crate::steward::{Asker, Waiter};
 
 /// What a scan has found in a run of buckets.
 #[derive(Default)]
@@ -50,7 +50,7 @@ pub fn scan(
         return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
     }
     if shard.index.awaits_in(first..end) {
-        return asker.turn_away(ctx, Unreadable::ForNow);
+        return asker.turn_away(ctx, ctx.why_awaited(shard.id));
     }
     if shard.index.lost_in(first..end).next().is_some() {
         return asker.turn_away(ctx, Unreadable::Lost);

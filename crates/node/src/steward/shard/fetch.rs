@@ -4,7 +4,7 @@
 //! a former pool format, the other table is read too, and the two are [reconciled](super::reconcile).
 //!
 //! An evicted steward would mend damage from what its successor has changed since. So nothing is reconciled before a
-//! [proof](crate::proof) from after the reads.
+//! [proof](crate::context::proof) from after the reads.
 //!
 //! What is read is current if it comes from a table of this epoch: write-backs travel on the same
 //! link, and a bucket leaves memory only after its write-backs are answered.
@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use hotshard_format::ids::{Epoch, MapVersion, ServerId};
+use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
@@ -24,22 +24,10 @@ use super::ShardState;
 use super::reconcile::Reconciling;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::proof::Held;
-use crate::purpose::Purpose;
-use crate::steward::Waiter;
-
-/// A read of buckets for the index: a page if `page`, else those of the fingerprint's tag.
-#[derive(Debug)]
-pub struct Fetch {
-    pub of: Fingerprint,
-    epoch: Epoch,
-    pub page: Option<u32>,
-    pub waiter: Waiter,
-    /// Set while the second table is read.
-    first: Option<Box<Opinion>>,
-    /// The number of the proof that it waits for.
-    proof: Option<u64>,
-}
+use crate::context::asker::Waiter;
+use crate::context::proof::Held;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::{Fetch, Opinion};
 
 /// What the tables held, while it is not known that they were still this steward's.
 pub struct Unproven {
@@ -54,15 +42,6 @@ pub struct Unproven {
 fn bits(runs: &[Range<u32>], is_meant: impl Fn(u32) -> bool) -> u64 {
     let meant = runs.iter().cloned().flatten().enumerate().filter(|&(_, number)| is_meant(number));
     meant.fold(0, |all, (at, _)| all | 1 << at)
-}
-
-/// What the primary table held.
-#[derive(Debug)]
-struct Opinion {
-    server: ServerId,
-    bytes: Vec<u8>,
-    /// A bit for each of the buckets that was in memory, and so may have had changes on their way.
-    were_here: u64,
 }
 
 /// How a fetch has ended.
@@ -293,6 +272,8 @@ mod tests {
     use hotshard_map::{Stale, Writers};
 
     use super::super::with_tables;
+    use hotshard_format::ids::Epoch;
+
     use super::*;
 
     #[test]

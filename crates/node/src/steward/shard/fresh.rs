@@ -3,11 +3,8 @@
 //! The shard takes no write until that is done, so zeros in those tables hide nothing, and afterwards
 //! they are damage. Each run is a swap that expects zeros, so a late one does nothing.
 
-use std::ops::Range;
-use std::sync::Arc;
-
 use arrayvec::ArrayVec;
-use hotshard_format::ids::{MapVersion, ServerId, ShardId};
+use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
 use hotshard_map::Mark;
@@ -16,24 +13,13 @@ use hotshard_wire::verb::Verb;
 use super::ShardState;
 use super::index::{PAGE_BUCKETS, PAGE_BYTES};
 use crate::context::Context;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::FreshRun;
 
 const RUN_PAGES: u32 = 4;
 const RUN_BYTES: usize = RUN_PAGES as usize * PAGE_BYTES as usize;
 
 static ZEROS: [u8; RUN_BYTES] = [0; RUN_BYTES];
-
-/// A run on its way to one table after the other.
-#[derive(Debug)]
-pub struct FreshRun {
-    pub shard: ShardId,
-    born: MapVersion,
-    pub pages: Range<u32>,
-    /// The cells for those pages.
-    unused: Arc<[u8]>,
-    /// The servers whose tables have it.
-    done: ArrayVec<ServerId, 2>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ended {

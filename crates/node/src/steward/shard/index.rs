@@ -7,14 +7,16 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::layout::Shape;
 use hotshard_format::slot::Slot;
-use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
+use hotshard_wire::prefetch::{ends, prefetch, prefetch_each, prefetch_span};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::STRIDE;
 use super::run::{RUN_SLOTS, Run};
 use super::tally::Tally;
 
@@ -23,6 +25,8 @@ pub const PAGE_BUCKETS: u32 = 64;
 pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 /// In pages. This is 2 MiB, and takes tens of microseconds.
 const FREED_AT_ONCE: usize = 256;
+/// Sheddings are at least 10 ms apart, so these last as long as a write waits for the log.
+const GRACE: u8 = 25;
 /// A table should grow once an overflow bucket gets this many keys. That is at about five keys for each
 /// bucket of the table, and inserts begin to fail at over six.
 const CROWDED_OVERFLOW: u32 = 5;
@@ -39,21 +43,33 @@ fn bits(mut mask: u32) -> impl Iterator<Item = u32> {
     })
 }
 
-/// A search whose runs are on their way to the processor's cache.
-pub struct Search<'a>([(&'a Run, Range<u32>); 3]);
-
-impl Search<'_> {
-    /// Starts to bring in the slots of its buckets.
-    #[inline]
-    pub fn prefetch_slots(&self) {
-        self.0.iter().for_each(|(run, positions)| run.prefetch(positions.clone()));
+/// Starts to load the slots of a stride's searches. Each range lies in one bucket. It waits for memory twice.
+#[inline]
+pub fn prefetch_slots(places: &[(&Index, Range<u32>)]) {
+    let pages = places.iter().filter_map(|(it, at)| it.pages.get(it.page_of(at.start) as usize));
+    prefetch_each(pages.map(ends));
+    let mut runs = ArrayVec::<_, { 3 * STRIDE }>::new();
+    for (index, at) in places {
+        runs.extend(index.run(index.shape.bucket_of(at.start)).map(|run| (run, at)));
     }
+    runs.iter().for_each(|(run, _)| prefetch::<Run>(run));
+    prefetch_each(runs.iter().map(|&(run, at)| {
+        let [first, last] = ends(run.slots(at));
+        [first, first.wrapping_add(64).min(last), last]
+    }));
 }
 
 /// Buckets in memory, which may be dropped once the log has finished the batches before `needed`.
 struct Resident<T> {
     runs: T,
     needed: BatchNumber,
+}
+
+/// A bucket whose page is not here.
+struct Loose {
+    bucket: Resident<Run>,
+    /// It outlasts this many sheddings, for the sake of a write that waits.
+    grace: u8,
 }
 
 type Page = Resident<Box<[Run]>>;
@@ -70,8 +86,7 @@ pub struct Index {
     /// The memory that all runs take.
     bytes: u64,
     pub tally: Tally,
-    /// Single buckets whose pages are not here.
-    loose: FxHashMap<u32, Resident<Run>>,
+    loose: FxHashMap<u32, Loose>,
     /// Those of the `lost` that are only [awaited](Slot::is_awaited).
     awaited: BTreeSet<u32>,
     /// How often a slot has come to be awaited.
@@ -201,14 +216,15 @@ impl Index {
     }
 
     /// The run that has a bucket, if that is here.
-    #[inline]
+    #[inline(always)]
     fn run(&self, bucket: u32) -> Option<&Run> {
         match &self.pages[(bucket / PAGE_BUCKETS) as usize] {
             Some(page) => Some(&page.runs[self.nth_run(bucket)]),
-            None => self.loose.get(&bucket).map(|loose| &loose.runs),
+            None => self.loose.get(&bucket).map(|loose| &loose.bucket.runs),
         }
     }
 
+    #[inline]
     fn run_mut(&mut self, position: u32) -> (&mut Run, &mut BatchNumber) {
         let bucket = self.shape.bucket_of(position);
         let nth = self.nth_run(bucket);
@@ -216,43 +232,9 @@ impl Index {
             Some(page) => (&mut page.runs[nth], &mut page.needed),
             None => {
                 let loose = self.loose.get_mut(&bucket).expect("a bucket stays while it is needed");
-                (&mut loose.runs, &mut loose.needed)
+                (&mut loose.bucket.runs, &mut loose.bucket.needed)
             }
         }
-    }
-
-    /// Starts to bring in the addresses of the tag's buckets.
-    #[inline]
-    pub fn prefetch_pages(&self, tag: u32) {
-        for bucket in self.shape.buckets_of(tag) {
-            prefetch_whole(&self.pages[(bucket / PAGE_BUCKETS) as usize]);
-        }
-    }
-
-    /// Starts to bring in the address of the bucket with this position.
-    #[inline]
-    pub fn prefetch_page(&self, position: u32) {
-        self.pages.get(self.page_of(position) as usize).into_iter().for_each(prefetch_whole);
-    }
-
-    /// Starts to bring in the run with a position.
-    #[inline]
-    pub fn prefetch_run(&self, position: u32) {
-        self.run(self.shape.bucket_of(position)).into_iter().for_each(prefetch);
-    }
-
-    #[inline]
-    pub fn prefetch_slot(&self, position: u32) {
-        let run = self.run(self.shape.bucket_of(position));
-        run.into_iter().for_each(|run| run.prefetch(position..position + 1));
-    }
-
-    /// Starts to bring the runs of the tag's buckets into the processor's cache.
-    #[inline]
-    pub fn search(&self, tag: u32) -> Option<Search<'_>> {
-        let (home, [first, second]) = self.shape.choices(tag);
-        let part = |at| Some((self.run(at).inspect(|run| prefetch(*run))?, self.positions(at)));
-        Some(Search([part(home.unwrap_or(first))?, part(first)?, part(second)?]))
     }
 
     /// The slots with this tag, and then the lost ones that may have had it, if its buckets are here.
@@ -267,11 +249,22 @@ impl Index {
         Some(found)
     }
 
-    /// The slots with this tag in its home, if that is here.
+    /// The same, but if the first slot with the tag in its home `is_sought`, only that one. Most keys are there.
     #[inline]
-    pub fn find_at_home(&self, tag: u32) -> Option<Candidates> {
-        let (mut found, home) = (Candidates::new(), self.shape.choices(tag).0);
-        self.gather(home.into_iter(), &mut found, |slot| slot.tag() == tag).map(|()| found)
+    pub fn find_sure(&self, tag: u32, is_sought: impl FnOnce(Slot) -> bool) -> Option<Candidates> {
+        if let Some(home) = self.shape.choices(tag).0.filter(|_| !self.has_lost_slots())
+            && let (mask, slots) = self.run(home)?.bucket(self.positions(home))
+            && let Some((place, &slot)) = bits(mask).zip(slots).find(|(_, it)| it.tag() == tag)
+            && is_sought(slot)
+        {
+            return Some(Candidates::from_buf([(self.positions(home).start + place, slot)]));
+        }
+        self.find(tag)
+    }
+
+    /// Whether the tag has a home that is not here.
+    pub fn lacks_home(&self, tag: u32) -> bool {
+        self.shape.choices(tag).0.is_some_and(|home| !self.has_bucket(home))
     }
 
     #[inline]
@@ -320,12 +313,33 @@ impl Index {
         *needed = batch.next().max(*needed);
     }
 
+    /// Takes note of whether a write waits that would otherwise have to fetch the tag's buckets again.
+    #[inline]
+    pub fn hold(&mut self, tag: u32, is_wanted: bool) {
+        if !self.loose.is_empty() {
+            for at in self.shape.buckets_of(tag) {
+                self.loose.entry(at).and_modify(|it| it.grace = GRACE * u8::from(is_wanted));
+            }
+        }
+    }
+
     /// The slot at a position, if its bucket is here.
     pub fn get(&self, position: u32) -> Option<Slot> {
         Some(self.run(self.shape.bucket_of(position))?.get(position))
     }
 
+    #[inline]
     pub fn set(&mut self, position: u32, slot: Slot) {
+        match self.run_mut(position).0.used_mut(position) {
+            Some(old) if old.is_visible() && slot.is_visible() => {
+                *old = slot;
+                self.note_loss(position, slot);
+            }
+            _ => self.set_and_count(position, slot),
+        }
+    }
+
+    fn set_and_count(&mut self, position: u32, slot: Slot) {
         let (page, run) = (self.page_of(position), self.run_mut(position).0);
         let (old, before) = (run.get(position), run.bytes());
         run.set(position, slot);
@@ -343,7 +357,8 @@ impl Index {
         if !self.has_bucket(at) {
             let runs = Run::new(self.positions(at).start, slots);
             self.bytes += runs.bytes();
-            self.loose.insert(at, Resident { runs, needed: BatchNumber(0) });
+            let bucket = Resident { runs, needed: BatchNumber(0) };
+            self.loose.insert(at, Loose { bucket, grace: 0 });
         }
     }
 
@@ -358,7 +373,7 @@ impl Index {
             Box::from_iter(firsts.map(|first| Run::new(first, parts.next().unwrap_or_default())));
         let mut needed = BatchNumber(0);
         for bucket in buckets.clone() {
-            if let Some(loose) = self.loose.remove(&bucket) {
+            if let Some(Loose { bucket: loose, .. }) = self.loose.remove(&bucket) {
                 let run = &mut runs[self.nth_run(bucket)];
                 self.positions(bucket)
                     .for_each(|position| run.set(position, loose.runs.get(position)));
@@ -377,8 +392,10 @@ impl Index {
     /// Drops what the primary table has too, given that the log has finished the batches before
     /// `finished`. Of many pages it drops only a part, so as not to hold up requests.
     pub fn shed(&mut self, finished: BatchNumber) {
-        let dropped = self.loose.extract_if(|_, loose| loose.needed <= finished);
-        self.bytes -= dropped.map(|(_, loose)| loose.runs.bytes()).sum::<u64>();
+        let dropped = self.loose.extract_if(|_, Loose { bucket, grace }| {
+            std::mem::replace(grace, grace.saturating_sub(1)) == 0 && bucket.needed <= finished
+        });
+        self.bytes -= dropped.map(|(_, loose)| loose.bucket.runs.bytes()).sum::<u64>();
         let mut allowance = FREED_AT_ONCE.max((self.paged / PAGE_BUCKETS / 32) as usize);
         for number in 0..self.pages() {
             if self.paged == 0 || allowance == 0 {
@@ -468,6 +485,18 @@ mod tests {
         }
         let left = [(); 4].map(|()| (retired.free_some(), retired.0.iter().map(Vec::len).sum()));
         assert_eq!(left, [(true, 645), (true, 389), (true, 133), (false, 0)]);
+    }
+
+    #[test]
+    fn buckets_stay_for_a_write_that_waits_but_not_for_ever() {
+        let mut index = index_of(100);
+        for (is_released, expected) in [(true, 0), (false, GRACE.into())] {
+            index.shape.buckets_of(7).for_each(|at| index.install_bucket(at, &[]));
+            index.hold(7, true);
+            index.hold(7, !is_released);
+            let sheddings = std::iter::from_fn(|| (index.shed(BatchNumber(0)), index.find(7)).1);
+            assert_eq!(sheddings.count(), expected);
+        }
     }
 
     #[test]

@@ -7,8 +7,8 @@ use rustc_hash::FxHashSet;
 use super::index::PAGE_BYTES;
 use super::{ShardState, Shards};
 use crate::context::Context;
+use crate::context::asker::Waiter;
 use crate::pace::Pace;
-use crate::steward::Waiter;
 use crate::steward::write::key_queue::KeyQueues;
 
 /// The default pace of loading and rebuilding tables, in bytes a second.
@@ -17,6 +17,12 @@ const LOADS_IN_FLIGHT: u32 = 8;
 
 pub fn bulk_rate(ctx: &Context) -> u64 {
     ctx.config.tuning.bulk_bytes_per_second.unwrap_or(BULK_RATE)
+}
+
+/// Whether more than a few of the shard's pages may be on their way. A fixed number would let a network's round trip
+/// set the pace.
+pub fn links_have_room(ctx: &Context, id: ShardId) -> bool {
+    ctx.shard(id).tables.replicas.iter().all(|table| ctx.pool.is_half_empty(table.server))
 }
 
 #[derive(Default)]
@@ -73,8 +79,8 @@ impl Loader {
     }
 
     pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, queues: &mut KeyQueues) {
-        while self.in_flight < LOADS_IN_FLIGHT
-            && let Some(&id) = self.queue.last()
+        while let Some(&id) = self.queue.last()
+            && (self.in_flight < LOADS_IN_FLIGHT || links_have_room(ctx, id))
         {
             if self.bulk.free_at() > ctx.now {
                 return ctx.wake_at(self.bulk.free_at());
@@ -120,4 +126,49 @@ fn restore_cached(shard: &mut ShardState, queues: &mut KeyQueues) {
         }
     }
     shard.loading.slotless = Some(slotless);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hotshard_format::Fingerprint;
+    use hotshard_map::{Change, Extent};
+
+    use super::super::with_tables;
+    use super::*;
+    use crate::channel::pool::Pool;
+    use crate::context::asker::Asker;
+
+    #[test]
+    fn a_load_has_more_pages_in_flight_on_a_link_that_has_carried_more() {
+        let in_flight = |carried| {
+            let (id, mut loader, mut shards) = (ShardId(0), Loader::default(), Shards::default());
+            let ctx = &mut with_tables([Extent { server: Default::default(), offset: 0 }]);
+            let mut row = ctx.shard(id).clone();
+            row.tables.buckets = 1 << 14;
+            ctx.map.change(Change::Shard(id, row));
+            (ctx.pool, ctx.now) = (Pool::answering(carried, 4), ctx.now + Duration::from_millis(5));
+            shards.insert(ShardState::new(id, ctx.shard(id), false));
+            loader.queue.push(id);
+            loader.poll(ctx, &mut shards, &mut KeyQueues::default());
+            loader.in_flight
+        };
+        assert_eq!(in_flight(8), LOADS_IN_FLIGHT);
+        assert!((20..40).contains(&in_flight(LOADS_IN_FLIGHT * PAGE_BYTES as u32)));
+    }
+
+    #[test]
+    fn lookups_in_a_shard_that_is_not_loaded_leave_room_on_its_link_for_writes() {
+        let ctx = &mut with_tables([Extent { server: Default::default(), offset: 0 }]);
+        ctx.pool = Pool::answering(8, 4);
+        let (shard, of) = (
+            ShardState::new(ShardId(0), ctx.shard(ShardId(0)), false),
+            Fingerprint::new(ShardId(0), 1),
+        );
+        let lookup =
+            Waiter::Lookup(Asker { peer: Default::default(), request: Default::default() });
+        assert!((0..1000).any(|_| shard.fetch_buckets(ctx, of, lookup).is_err()));
+        assert!(shard.fetch_buckets(ctx, of, Waiter::KeyQueue).is_ok());
+    }
 }

@@ -2,7 +2,9 @@
 
 pub mod bequests;
 pub mod custody;
+mod disputes;
 pub mod fetch;
+mod forecast;
 mod former;
 pub mod fresh;
 mod growth;
@@ -18,6 +20,7 @@ mod run;
 mod set;
 mod size;
 mod stage;
+mod tag_table;
 mod tally;
 pub mod unclaimed;
 pub mod walk;
@@ -38,6 +41,7 @@ use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
 use self::stage::Stage;
+use self::tag_table::TagTable;
 use self::unclaimed::Latest;
 use super::log::changes::Logged;
 use super::read::cache::Cache;
@@ -120,7 +124,7 @@ struct Fill {
 #[derive(Default)]
 struct Unpublished {
     /// The tags that have a change there, each with the earliest stamp of its writes, and its batch.
-    stamps: FxHashMap<u32, (Moment, BatchNumber)>,
+    stamps: TagTable<(Moment, BatchNumber)>,
     /// Empty slots that logged changes will fill.
     reserved: FxHashSet<u32>,
     /// The shard has nothing in the log once the batches before this are finished.
@@ -172,9 +176,8 @@ impl ShardState {
     /// A slot that is wiped in unwritten tables would pass for an unused one, so those must have no key.
     #[inline]
     pub fn takes_writes(&self, ctx: &Context) -> bool {
-        self.may_change(ctx)
-            && !ctx.map.is_marked(Mark::Unwritten(self.id))
-            && !self.must_stay_as_bequeathed(ctx)
+        let is_marked = || !ctx.map.is_written(self.id) || self.must_stay_as_bequeathed(ctx);
+        self.may_change(ctx) && (ctx.map.marks.is_empty() || !is_marked())
     }
 
     /// Whether nothing keeps this steward from changing the shard's keys or its row.
@@ -250,12 +253,12 @@ impl ShardState {
     /// The earliest stamp of the writes in that change.
     #[inline]
     pub fn logged_stamp(&self, tag: u32) -> Option<Moment> {
-        self.unpublished.stamps.get(&tag).map(|(stamp, _)| *stamp)
+        self.unpublished.stamps.get(tag).map(|(stamp, _)| stamp)
     }
 
     #[inline]
     pub fn logged_in(&self, tag: u32) -> Option<BatchNumber> {
-        self.unpublished.stamps.get(&tag).map(|(_, batch)| *batch)
+        self.unpublished.stamps.get(tag).map(|(_, batch)| batch)
     }
 
     /// Takes note that a change of this slot is in `batch`.
@@ -266,8 +269,8 @@ impl ShardState {
         (position, old): (u32, Slot),
         batch: BatchNumber,
     ) {
-        let earlier = self.unpublished.stamps.insert(tag, (stamp, batch));
-        assert!(earlier.is_none(), "a fingerprint has one change in the log at a time");
+        let is_only = self.unpublished.stamps.insert(tag, (stamp, batch));
+        assert!(is_only, "a fingerprint has one change in the log at a time");
         self.index.pin(position, batch);
         self.needs_all_buckets = old.proof().is_none() || old.is_expiring();
         self.unpublished.needed = self.unpublished.needed.max(batch.next());
@@ -276,10 +279,16 @@ impl ShardState {
         }
     }
 
+    pub fn shrink(&mut self) {
+        let Unpublished { stamps, reserved, .. } = &mut self.unpublished;
+        stamps.shrink();
+        reserved.shrink_to(reserved.capacity() / 2);
+    }
+
     /// Puts a committed change in the index.
     #[inline]
     pub fn publish(&mut self, logged: &Logged) {
-        self.unpublished.stamps.remove(&logged.of.tag());
+        self.unpublished.stamps.remove(logged.of.tag());
         self.index.set(logged.position, logged.new);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);

@@ -5,7 +5,9 @@
 //! changed lately are left to write.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::layout::Shape;
 use hotshard_format::peer::Cursor;
@@ -15,17 +17,20 @@ use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
 use hotshard_map::{MemberState, Proposal, Space, Tables};
 use hotshard_wire::verb::Verb;
 
+use super::forecast::{Forecast, Leap};
 use super::growth::Growth;
-use super::index::{Index, PAGE_BYTES};
+use super::index::{Index, PAGE_BYTES, prefetch_slots};
 use super::load::bulk_rate;
 use super::reshape::Reshaper;
 use super::size;
 use super::stage::Stage;
-use super::{ShardState, Shards};
+use super::{STRIDE, ShardState, Shards};
 use crate::context::Context;
-use crate::pace::{Every, Pace};
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::pace::{Every, Overload, Pace};
 use crate::steward::log::segments::is_usable;
+use crate::steward::spare::Spare;
+use crate::steward::write::key_queue::KeyQueues;
 
 /// How many tables are rebuilt at once, gently and urgently.
 const GENTLE_AT_ONCE: usize = 4;
@@ -33,18 +38,23 @@ const URGENT_AT_ONCE: usize = 16;
 /// A small table's rebuild is nearly all waiting for two changes of the map, so urgent ones go on
 /// together until they add up to this many bytes, or are this many.
 const SMALL_AT_ONCE: (u64, u64) = (8 << 20, 512);
-const AHEAD: usize = 8;
 /// The most writes to a draft that may be unanswered.
 const IN_FLIGHT: u32 = 16;
 /// The freeze begins once at most this many buckets are left to write.
 const LEFT_AT_FREEZE: usize = 256;
+/// Beside lookups, a repair takes this much of the full pace in a round, and never under one part in this many.
+/// At the full pace a long round would earn a long burst, which would make the next round longer.
+const SLICE: (Duration, u64) = (Duration::from_micros(250), 4);
 
 #[derive(Default)]
 pub struct Rebuild {
     /// It only converts the tables. It may wait long for room, and must not keep other rebuilds waiting.
     only_converts: bool,
     asking: Every,
+    has_asked: bool,
     image: Option<Image>,
+    /// When it could first have frozen the shard.
+    ready_at: Option<Moment>,
 }
 
 struct Image {
@@ -79,8 +89,7 @@ impl Image {
         }
     }
 
-    /// Inserts the slots of one page of the old table. Each goes to two places far apart, so those
-    /// of the next few are on their way while one is inserted.
+    /// Inserts the slots of one page of the old table.
     fn copy(&mut self, old: &Index, page: u32) {
         if self.keeps_places {
             let first = old.shape().positions(old.page_range(page)).start;
@@ -88,9 +97,12 @@ impl Image {
             return slots.for_each(|(position, slot)| self.set(position, slot));
         }
         let slots: Vec<Slot> = old.used_slots(page).collect();
-        for (at, &slot) in slots.iter().enumerate() {
-            slots.get(at + AHEAD).map(|later| self.index.search(later.tag()));
-            self.insert(slot);
+        let shape = self.index.shape();
+        for stride in slots.chunks(STRIDE) {
+            let buckets = stride.iter().filter_map(|slot| shape.buckets_of(slot.tag()).next());
+            let places = buckets.map(|at| (&self.index, shape.positions(at..at + 1)));
+            prefetch_slots(&ArrayVec::<_, STRIDE>::from_iter(places));
+            stride.iter().for_each(|&slot| self.insert(slot));
         }
     }
 
@@ -206,6 +218,12 @@ fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
+/// The pace of a repair that gives way to lookups.
+fn sliced_rate(ctx: &Context) -> u64 {
+    let (full, round) = (bulk_rate(ctx), SLICE.0.max(ctx.now - ctx.last_pool_round));
+    ((full as f64 * SLICE.0.div_duration_f64(round)) as u64).max(full / SLICE.1)
+}
+
 /// How many rebuilds may be under way when one of a table of this size begins.
 fn most_at_once(bytes: u64, urgent: bool) -> usize {
     let small = (SMALL_AT_ONCE.0 / bytes).min(SMALL_AT_ONCE.1) as usize;
@@ -217,7 +235,8 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
 fn conversion(ctx: &Context, shard: &ShardState) -> Option<u32> {
     let (Shape { buckets, is_former }, settings) = (shard.index.shape(), &ctx.map.settings);
     let keys = shard.index.keys().or(shard.index.tally.of_table()).unwrap_or(0);
-    let size = is_former.then(|| size::converted(buckets, keys, settings.first_buckets))??;
+    let (first, too_small) = (settings.first_buckets, shard.fill.too_small);
+    let size = is_former.then(|| size::converted(buckets, keys, first, too_small))??;
     let has_room = match ctx.map.globals.space {
         Space::Ample => true,
         Space::Crowded | Space::Full => size <= buckets,
@@ -272,6 +291,20 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
 }
 
+/// Whether the freeze waits for the writes that were already old when it could have begun. They have waited out a
+/// server's loss, and may not have the time for another change of the map. None waits if it needs the new tables.
+fn yields(ctx: &Context, shard: &mut ShardState, queues: &mut KeyQueues) -> bool {
+    let tables = &ctx.shard(shard.id).tables.replicas;
+    let old_ones_serve = shard.takes_writes(ctx)
+        && !shard.fill.full
+        && !tables.is_empty()
+        && tables.iter().all(|table| ctx.pool.is_healthy(table.server));
+    shard.rebuild.as_mut().filter(|_| old_ones_serve).is_some_and(|rebuild| {
+        let ready_at = *rebuild.ready_at.get_or_insert(ctx.now);
+        queues.has_write_before(ctx, shard.id, ready_at.before(Overload::LONG_LINE))
+    })
+}
+
 #[derive(Default)]
 pub struct Rebuilder {
     /// The shards that have a rebuild, oldest first.
@@ -280,9 +313,16 @@ pub struct Rebuilder {
     converting: usize,
     /// An urgent rebuild cannot begin until others end.
     urgent_waits: bool,
+    /// This review has found a table that must grow.
+    any_crowded: bool,
+    /// The cluster has lookups, and neither inserts nor room nor a drain waits for the repair of tables.
+    gives_way: bool,
     /// The vacancies that this review has found taken.
     inserts: u64,
     growth: Growth,
+    pub forecast: Forecast,
+    /// While a load has the cluster to itself.
+    leap: Option<Leap>,
     /// For the rebuilds that can wait, which must not hold up loads and urgent ones.
     gentle: Pace,
 }
@@ -294,16 +334,28 @@ impl Rebuilder {
         self.growth.looked_up = now;
     }
 
-    pub fn begin_review(&mut self) {
+    pub fn begin_review(&mut self, ctx: &Context, shards: &Shards, spare: &Spare) {
         self.urgent_waits = false;
+        let leap = self.forecast.leap(ctx, shards.ids.len() as u64);
+        self.leap = leap.filter(|_| spare.rate().is_none());
+    }
+
+    /// The same, if the shard's tables only need to grow.
+    fn leap(&self, ctx: &Context, shard: &ShardState) -> Option<Leap> {
+        let grows = shard.fill.crowded && !shard.index.shape().is_former;
+        self.leap.filter(|_| grows && !lacks_a_replica(ctx, shard))
     }
 
     /// Begins or gives up the shard's rebuild, and returns the memory that this will need beside the
     /// `planned` bytes.
     pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, planned: u64) -> u64 {
+        self.any_crowded |= shard.fill.crowded;
         self.inserts += u64::from(std::mem::take(&mut shard.fill.inserts));
         let is_full = ctx.map.globals.space == Space::Full;
         shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, is_full, ctx.now);
+        if !is_full && self.forecast.would_fill(&ctx.map, shard.index.buckets(), ctx.now) {
+            shard.fill.sparse.put_off();
+        }
         let tables = &ctx.shard(shard.id).tables;
         if !tables.suffice() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
@@ -325,7 +377,11 @@ impl Rebuilder {
             let (others, most) = match only_converts {
                 true => (self.converting, URGENT_AT_ONCE),
                 false => {
-                    (self.rebuilding.len() - self.converting, most_at_once(tables.bytes(), urgent))
+                    let next = size::larger(tables.buckets);
+                    let size =
+                        self.leap(ctx, shard).map_or(next, |it| it.size(tables.buckets, next));
+                    let bytes = tables.bytes() * u64::from(size / next);
+                    (self.rebuilding.len() - self.converting, most_at_once(bytes, urgent))
                 }
             };
             if others == 0 || others < most && fits {
@@ -339,8 +395,12 @@ impl Rebuilder {
         if shard.rebuild.is_some() { need } else { 0 }
     }
 
-    pub fn end_review(&mut self, now: Moment) {
-        self.growth.inserts.count(std::mem::take(&mut self.inserts), now);
+    pub fn end_review(&mut self, ctx: &Context, has_lookups: bool) {
+        self.growth.inserts.count(std::mem::take(&mut self.inserts), ctx.now);
+        self.gives_way = !std::mem::take(&mut self.any_crowded)
+            && has_lookups
+            && ctx.map.globals.space == Space::Ample
+            && stays(ctx);
     }
 
     /// Takes each rebuild as far as the pace allows, the oldest first.
@@ -349,14 +409,14 @@ impl Rebuilder {
         ctx: &mut Context,
         shards: &mut Shards,
         bulk: &mut Pace,
-        reshaper: &mut Reshaper,
+        (reshaper, queues): (&mut Reshaper, &mut KeyQueues),
     ) {
         self.rebuilding.retain(|&id| shards.get(id).is_some_and(|shard| shard.rebuild.is_some()));
         let rebuilds = self.rebuilding.iter().filter_map(|&id| shards.get(id)?.rebuild.as_ref());
         self.converting = rebuilds.filter(|rebuild| rebuild.only_converts).count();
         for at in 0..self.rebuilding.len() {
             let shard = shards.get_mut(self.rebuilding[at]).expect("it was there a moment ago");
-            if self.rebuild(ctx, shard, bulk) == Some(true) {
+            if self.rebuild(ctx, shard, bulk) == Some(true) && !yields(ctx, shard, queues) {
                 reshaper.freeze(ctx, shard, ctx.shard(shard.id).placement);
             }
         }
@@ -369,9 +429,10 @@ impl Rebuilder {
         shard: &mut ShardState,
         bulk: &mut Pace,
     ) -> Option<bool> {
-        let id = shard.id;
+        let (id, leap) = (shard.id, self.leap(ctx, shard));
         let (pace, rate) = match gentle_rate(ctx, shard, &self.growth) {
             Some(rate) if !self.urgent_waits => (&mut self.gentle, rate),
+            _ if self.gives_way && lacks_a_replica(ctx, shard) => (bulk, sliced_rate(ctx)),
             _ => (bulk, bulk_rate(ctx)),
         };
         let buckets = next_size(ctx, shard, shard.index.keys()?);
@@ -384,6 +445,10 @@ impl Rebuilder {
         rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
         let Some(draft) = draft else {
             if rebuild.asking.proposal_due(ctx.now) {
+                // The pool may have room only for the next size.
+                let is_first = !std::mem::replace(&mut rebuild.has_asked, true);
+                let leap = leap.filter(|_| is_first);
+                let buckets = leap.map_or(buckets, |it| it.size(shard.index.buckets(), buckets));
                 ctx.proposals.push(Proposal::Draft { shard: id, epoch: shard.epoch, buckets });
             }
             return None;
@@ -400,12 +465,16 @@ impl Rebuilder {
             Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
         });
         while !image.overflowed {
-            if !shard.stage.is_frozen() && pace.free_at() > ctx.now {
+            let is_early = !shard.stage.is_frozen() && pace.free_at() > ctx.now;
+            if is_early && (leap.is_none() || ctx.turn.is_half_spent()) {
                 ctx.wake_at(pace.free_at());
                 break;
             }
             let Some(bytes) = image.step(ctx, id, &shard.index) else { break };
-            pace.spend(ctx.last_pool_round, bytes, rate);
+            match is_early {
+                true => ctx.turn.pay(bytes as usize),
+                false => pace.spend(ctx.last_pool_round, bytes, rate),
+            }
         }
         if image.overflowed {
             shard.fill.crowded |= image.draft.buckets >= shard.index.buckets();
@@ -432,5 +501,117 @@ pub fn draft_written(shard: &mut ShardState, born: MapVersion, stored: bool) {
             image.sent = 0;
             image.dirty.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::Fingerprint;
+    use hotshard_format::ids::{RequestId, ServerId};
+    use hotshard_format::write::Write;
+    use hotshard_map::{Extent, Server};
+
+    use super::*;
+    use crate::channel::session::Peer;
+    use crate::clocks::cutoff::Dates;
+    use crate::context::asker::Asker;
+    use crate::steward::with_tables;
+    use crate::steward::write::work::Queued;
+
+    #[test]
+    fn a_load_gets_its_tables_at_once_unless_others_use_the_cluster_or_the_draft_is_refused() {
+        for (others_look_up, sizes) in [(false, [256, 4]), (true, [4, 4])] {
+            let (id, servers) = (ShardId(0), [1, 2].map(ServerId));
+            let ctx = &mut with_tables(servers.map(|server| Extent { server, offset: 0 }));
+            (ctx.map.settings.first_buckets, ctx.config.memory_budget) = (1, 1 << 20);
+            for server in servers {
+                let (address, incarnation, draining, swept, berth) = Default::default();
+                let (region_bytes, up) = (1 << 30, true);
+                let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
+                ctx.map.servers.insert(server, row);
+                ctx.pool.add_healthy(server);
+            }
+            let mut shard = ShardState::new(id, ctx.shard(id), true);
+            shard.index.install_page(0, &[]);
+            shard.fill.crowded = true;
+            let (mut shards, mut spare) = (Shards::default(), Spare::default());
+            let (mut pace, mut reshaper, mut queues) = Default::default();
+            shards.insert(shard);
+            if others_look_up {
+                spare.hear_of_lookups(ctx.now);
+            }
+            let mut rebuilder = Rebuilder::default();
+            rebuilder.forecast.hear(1000, ctx.now);
+            for size in sizes {
+                rebuilder.begin_review(ctx, &shards, &spare);
+                shards.for_each(|shard| _ = rebuilder.review(ctx, shard, 0));
+                rebuilder.poll(ctx, &mut shards, &mut pace, (&mut reshaper, &mut queues));
+                let asked = ctx.proposals.pop();
+                assert!(matches!(asked, Some(Proposal::Draft { buckets, .. }) if buckets == size));
+                ctx.now = ctx.now + Duration::from_millis(100);
+            }
+        }
+    }
+
+    #[test]
+    fn a_freeze_waits_only_for_old_writes_that_the_old_tables_can_take_in_time() {
+        let at = |millis| Moment::default() + Duration::from_millis(millis);
+        for (came, is_full, waits) in [(200, false, true), (200, true, false), (900, false, false)]
+        {
+            let (id, server) = (ShardId(0), ServerId(1));
+            let ctx = &mut with_tables([Extent { server, offset: 0 }]);
+            ctx.pool.add_healthy(server);
+            (ctx.now, ctx.lease) = (at(1000), Moment::NEVER);
+            let mut shard = ShardState::new(id, ctx.shard(id), true);
+            (shard.rebuild, shard.fill.full) = (Some(Box::default()), is_full);
+            let peer = Peer { seat: Default::default(), incarnation: ctx.me };
+            let mut queues = KeyQueues::default();
+            queues.push_write(Queued {
+                of: Fingerprint::new(id, 1),
+                asker: Asker { peer, request: RequestId(0) },
+                key: b"key"[..].into(),
+                write: Write::Increment(1),
+                deadline: at(2000),
+                dates: Dates { stamp: at(came), limit: at(2000) },
+                came: at(came),
+                length: 3,
+            });
+            for (now, waits) in [(1000, waits), (1500, waits), (2100, false)] {
+                ctx.now = at(now);
+                assert_eq!(yields(ctx, &mut shard, &mut queues), waits, "{came} at {now}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_repair_gives_way_to_lookups_in_long_rounds_unless_something_waits_for_it() {
+        let pages = |round_micros, has_lookups, change: fn(&mut Context, &mut ShardState)| {
+            let (id, extent) = (ShardId(0), Extent { server: ServerId(1), offset: 0 });
+            let ctx = &mut with_tables([extent]);
+            let mut row = ctx.shard(id).clone();
+            (row.tables.buckets, ctx.map.settings.first_buckets) = (1 << 12, 1 << 12);
+            row.draft = Some(row.tables.clone());
+            ctx.map.change(hotshard_map::Change::Shard(id, row));
+            let (address, seat, trim, allocations, rack) = Default::default();
+            let applicant = hotshard_map::Applicant { nonce: 0, address, index_budget: 1 };
+            let state = MemberState::Active;
+            let me = hotshard_map::Member { applicant, seat, state, trim, allocations, rack };
+            ctx.map.members.insert(ctx.me, me);
+            ctx.now = ctx.last_pool_round + Duration::from_micros(round_micros);
+            let mut shard = ShardState::new(id, ctx.shard(id), true);
+            (0..shard.index.pages()).for_each(|page| shard.index.install_page(page, &[]));
+            shard.rebuild = Some(Box::default());
+            change(ctx, &mut shard);
+            let mut rebuilder = Rebuilder::default();
+            rebuilder.review(ctx, &mut shard, 0);
+            rebuilder.end_review(ctx, has_lookups);
+            rebuilder.rebuild(ctx, &mut shard, &mut Pace::default());
+            shard.rebuild.unwrap().image.unwrap().made
+        };
+        let by_round = |has_lookups| [200, 900, 4000].map(|it| pages(it, has_lookups, |_, _| {}));
+        assert_eq!([by_round(false), by_round(true)], [[3, 12, 52], [3, 4, 13]]);
+        assert_eq!(pages(4000, true, |_, shard| shard.fill.crowded = true), 52);
+        assert_eq!(pages(4000, true, |ctx, _| ctx.map.globals.space = Space::Crowded), 52);
+        assert_eq!(pages(4000, true, |ctx, _| ctx.map.members.clear()), 52);
     }
 }

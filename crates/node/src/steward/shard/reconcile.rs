@@ -15,7 +15,7 @@ use hotshard_wire::verb::Verb;
 
 use super::ShardState;
 use crate::context::Context;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
 
 const BUCKET: usize = BUCKET_BYTES as usize;
 /// Each awaited slot takes memory, and may keep segments from the cleaner. Beyond this many in a shard,
@@ -68,6 +68,7 @@ impl<'a> Reconciling<'a> {
         let (mut marked, mut good) = ([(0u32, 0u32); 2], [0; BUCKET]);
         for (at, position) in shape.positions(bucket..bucket + 1).enumerate() {
             let cells = ArrayVec::<_, 2>::from_iter(tables.iter_mut().filter_map(Iterator::next));
+            let was_disputed = self.shard.witnesses.disputes.open.contains_key(&position);
             slots.push(self.slot(position, &cells));
             let Some(slot) = slots[slots.len() - 1].filter(|slot| !slot.is_awaited()) else {
                 continue;
@@ -76,7 +77,7 @@ impl<'a> Reconciling<'a> {
             good[at * shape.cell_bytes()..][..shape.cell_bytes()]
                 .copy_from_slice(layout.bytes(&right));
             for (cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if *cell != right && self.is_flawed(position, slot, cell) {
+                if *cell != right && (was_disputed || self.is_flawed(position, slot, cell)) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
@@ -95,7 +96,10 @@ impl<'a> Reconciling<'a> {
         }
         let slot = match self.layout.checks {
             Some(_) => self.judge(position, cells)?,
-            None => self.shard.witnesses.judge(self.ctx, (self.shard.id, position), cells)?,
+            None => {
+                let ShardState { id, witnesses, renewal, .. } = self.shard;
+                witnesses.judge(self.ctx, (*id, position), cells, renewal.forfeits)?
+            }
         };
         self.shard.index.settle(position, slot);
         Some(slot)

@@ -2,6 +2,7 @@
 //!
 //! A new cluster's get their [unused slots](super::fresh).
 //! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
+//! [Disputed](super::disputes) ones that the logs do not settle are reported too, but then kept.
 
 use std::time::Duration;
 
@@ -9,13 +10,15 @@ use hotshard_format::ids::{Epoch, ServerId, ShardId};
 use hotshard_map::{Mark, Place, Proposal};
 
 use super::fetch::Fetched;
-use super::fresh::{Ended, FreshRun, may_get_late_runs};
+use super::fresh::{Ended, may_get_late_runs};
 use super::index::PAGE_BYTES;
+use super::load::links_have_room;
 use super::reconcile::version_of_lost;
 use super::{ShardState, Shards};
 use crate::context::Context;
+use crate::context::asker::Waiter;
+use crate::context::tokens::FreshRun;
 use crate::pace::{Every, Pace};
-use crate::steward::Waiter;
 use crate::steward::read::cache::Cache;
 use crate::steward::write::key_queue::KeyQueues;
 
@@ -43,6 +46,7 @@ pub struct Renewal {
     /// No value of those keys is cached or copied any more.
     pub may_delete: bool,
     proposing: Every,
+    blaming: Every,
     asking: Every,
 }
 
@@ -61,6 +65,8 @@ pub struct Renewer {
     pace: Pace,
     /// The shards whose marks can go, with whether they have no lost slot.
     renewed: Vec<(ShardId, Epoch, bool)>,
+    /// The shard for whose disputed slots the logs are being read.
+    searching: Option<ShardId>,
 }
 
 impl Renewer {
@@ -70,9 +76,10 @@ impl Renewer {
 
     pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
         let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_for_good());
+        self.searching = self.searching.or(shard.witnesses.disputes.need_a_search().then_some(id));
         if !ctx.map.is_marked(Mark::LostSlots(id)) {
             (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
-            if has_lost {
+            if has_lost || shard.witnesses.need_an_operator() {
                 if shard.renewal.proposing.proposal_due(ctx.now) {
                     ctx.proposals.push(Proposal::LostSlots { shard: id, epoch });
                 }
@@ -105,9 +112,15 @@ impl Renewer {
     /// Has the awaited slots judged again and again, until a table is back or given up.
     fn review_awaited(&mut self, ctx: &mut Context, shard: &mut ShardState) {
         (shard.renewal.page, shard.renewal.is_wanted, shard.renewal.may_delete) = (0, true, false);
+        if let Some(server) = shard.witnesses.unblamed(ctx, shard.id)
+            && (!shard.renewal.forfeits && shard.renewal.blaming.proposal_due(ctx.now))
+        {
+            ctx.proposals.push(Proposal::Blame { shard: shard.id, epoch: shard.epoch, server });
+        }
         let tables = ctx.shard(shard.id).tables.clone();
         ctx.need_servers(Place::Tables(shard.id), tables.all_replicas());
         if tables.are_lost() {
+            shard.witnesses = Default::default();
             for position in Vec::from_iter(shard.index.awaited()) {
                 let lost = tables.shape().lost_at(position);
                 shard.index.settle(position, lost.with_version(version_of_lost(ctx, shard.id)));
@@ -121,7 +134,10 @@ impl Renewer {
         if !self.renewed.is_empty() {
             ctx.proposals.push(Proposal::Renewed { shards: std::mem::take(&mut self.renewed) });
         }
-        while self.in_flight < IN_FLIGHT && !self.queue.is_empty() {
+        self.searching.take_if(|&mut id| {
+            !shards.get_mut(id).is_some_and(|shard| shard.witnesses.disputes.search(ctx, id))
+        });
+        while self.queue.last().is_some_and(|&id| self.has_room_for(ctx, id)) {
             if self.pace.free_at() > ctx.now {
                 return ctx.wake_at(self.pace.free_at());
             }
@@ -134,6 +150,11 @@ impl Renewer {
                 self.in_flight += 1;
             }
         }
+    }
+
+    fn has_room_for(&self, ctx: &Context, id: ShardId) -> bool {
+        let is_new = ctx.map.is_marked(Mark::Unwritten(id));
+        self.in_flight < IN_FLIGHT || is_new && links_have_room(ctx, id)
     }
 
     /// Takes in what a swap found in a new cluster's table.

@@ -18,6 +18,7 @@ use super::stage::Stage;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::steward::log::Log;
+use crate::steward::write::ids::Moved;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
@@ -120,7 +121,7 @@ impl Reshaper {
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
-        bequests: &mut Bequests,
+        (bequests, moved): (&mut Bequests, &mut Moved),
         id: ShardId,
     ) -> bool {
         let row = ctx.shard(id).clone();
@@ -130,10 +131,12 @@ impl Reshaper {
             thaw(ctx, shard);
             let_go = !(own && direct_successor);
             if let_go {
+                let histories = std::mem::take(&mut shard.histories);
                 shards.remove(id).into_iter().for_each(|shard| bequests.add(*shard, []));
                 if let Some(heir) =
                     ctx.peers.named(row.placement.steward).filter(|_| direct_successor)
                 {
+                    moved.give(ctx, heir, id, histories);
                     ctx.peers.send(heir, &Message::Released(id, row.epoch));
                 }
             } else {

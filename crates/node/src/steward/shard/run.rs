@@ -4,9 +4,10 @@
 use std::ops::Range;
 
 use hotshard_format::slot::Slot;
-use hotshard_wire::prefetch::prefetch_span;
 
-pub const RUN_SLOTS: u32 = u128::BITS;
+pub const RUN_SLOTS: u32 = 8 * GROUPS as u32;
+/// Positions are kept in groups of eight. A bucket is one group, or two in a former pool format.
+const GROUPS: usize = 16;
 /// A list grows by this many entries, and is cut when twice as many are to spare.
 const STEP: usize = 4;
 
@@ -14,11 +15,18 @@ const STEP: usize = 4;
 #[derive(Default)]
 #[repr(align(64))]
 pub struct Run {
-    /// A bit for each position whose slot is in `used`.
-    mask: u128,
+    /// For each group: a bit for each position whose slot is in `used`, and where those slots start.
+    masks: [u8; GROUPS],
+    starts: [u8; GROUPS],
     used: Vec<Slot>,
     /// The place and the version of each empty slot that has a version, in order.
-    emptied: Vec<u64>,
+    #[expect(clippy::box_collection, reason = "a run fills one cache line")]
+    emptied: Option<Box<Vec<u64>>>,
+}
+
+#[inline]
+fn group_of(position: u32) -> usize {
+    position as usize / 8 % GROUPS
 }
 
 fn insert<T>(list: &mut Vec<T>, at: usize, entry: T) {
@@ -45,8 +53,8 @@ impl Run {
     }
 
     pub fn bytes(&self) -> u64 {
-        let lists = self.used.capacity() * size_of::<Slot>() + self.emptied.capacity() * 8;
-        (size_of::<Self>() + lists) as u64
+        let emptied = self.emptied.as_ref().map_or(0, |it| size_of_val(&**it) + it.capacity() * 8);
+        (size_of::<Self>() + self.used.capacity() * size_of::<Slot>() + emptied) as u64
     }
 
     pub fn used(&self) -> &[Slot] {
@@ -56,57 +64,75 @@ impl Run {
     /// How many used slots come before the position, and whether its own is used.
     #[inline]
     fn rank(&self, position: u32) -> (usize, bool) {
-        let bit = 1 << (position % RUN_SLOTS);
-        ((self.mask & (bit - 1)).count_ones() as usize, self.mask & bit != 0)
+        let (mask, bit) = (self.masks[group_of(position)], 1 << (position % 8));
+        let start = usize::from(self.starts[group_of(position)]);
+        (start + (mask & (bit - 1)).count_ones() as usize, mask & bit != 0)
     }
 
-    fn find_emptied(&self, position: u32) -> Result<usize, usize> {
-        let place = u64::from(position % RUN_SLOTS);
-        self.emptied.binary_search_by_key(&place, |entry| entry >> Slot::VERSION_BITS)
+    /// The used slots of the bucket that has these positions.
+    #[inline]
+    pub fn slots(&self, positions: &Range<u32>) -> &[Slot] {
+        let end = self.starts.get(group_of(positions.end - 1) + 1);
+        let start = self.starts[group_of(positions.start)].into();
+        &self.used[start..end.map_or(self.used.len(), |&end| end.into())]
     }
 
     /// A bit for each of a bucket's positions that is used, and the slots there.
     #[inline]
     pub fn bucket(&self, positions: Range<u32>) -> (u32, &[Slot]) {
-        let mask =
-            (self.mask >> (positions.start % RUN_SLOTS)) as u32 & ((1 << positions.len()) - 1);
-        (mask, &self.used[self.rank(positions.start).0..][..mask.count_ones() as usize])
-    }
-
-    #[inline]
-    pub fn prefetch(&self, positions: Range<u32>) {
-        let slots = self.bucket(positions).1;
-        prefetch_span(slots.as_ptr().cast(), size_of_val(slots));
+        let mask = |position| u32::from(self.masks[group_of(position)]);
+        let last = mask(positions.end - 1) << (positions.len() - 8);
+        (mask(positions.start) | last, self.slots(&positions))
     }
 
     #[inline]
     pub fn get(&self, position: u32) -> Slot {
-        match self.rank(position) {
-            (at, true) => self.used[at],
-            (_, false) => self.find_emptied(position).map_or(Slot::UNUSED, |at| {
-                Slot::UNUSED.with_version(self.emptied[at] % (1 << Slot::VERSION_BITS))
-            }),
+        if let (at, true) = self.rank(position) {
+            return self.used[at];
         }
+        let entry = self.emptied.as_ref().and_then(|it| Some(it[find_emptied(it, position).ok()?]));
+        Slot::UNUSED.with_version(entry.unwrap_or(0) % (1 << Slot::VERSION_BITS))
     }
 
+    /// The slot at a position, if it is used. It must stay so.
     #[inline]
+    pub fn used_mut(&mut self, position: u32) -> Option<&mut Slot> {
+        let (at, is_used) = self.rank(position);
+        self.used.get_mut(at).filter(|_| is_used)
+    }
+
     pub fn set(&mut self, position: u32, slot: Slot) {
-        let (place, (at, is_used)) = (position % RUN_SLOTS, self.rank(position));
+        let (group, (at, is_used)) = (group_of(position), self.rank(position));
         match (is_used, slot.is_empty()) {
             (true, false) => return self.used[at] = slot,
             (true, true) => remove(&mut self.used, at),
             (false, false) => insert(&mut self.used, at, slot),
             (false, true) => {}
         }
-        self.mask = self.mask & !(1 << place) | u128::from(!slot.is_empty()) << place;
-        let entry = u64::from(place) << Slot::VERSION_BITS | slot.version();
-        match (self.find_emptied(position), slot.is_empty() && slot.version() > 0) {
-            (Ok(at), true) => self.emptied[at] = entry,
-            (Ok(at), false) => remove(&mut self.emptied, at),
-            (Err(at), true) => insert(&mut self.emptied, at, entry),
+        let (was, is) = (u8::from(is_used), u8::from(!slot.is_empty()));
+        self.masks[group] ^= (was ^ is) << (position % 8);
+        for (later, start) in (0..).zip(&mut self.starts) {
+            *start = if later > group as u8 { *start + is - was } else { *start };
+        }
+        let is_emptied = slot.is_empty() && slot.version() > 0;
+        if !is_emptied && self.emptied.is_none() {
+            return;
+        }
+        let emptied = self.emptied.get_or_insert_default();
+        let entry = u64::from(position % RUN_SLOTS) << Slot::VERSION_BITS | slot.version();
+        match (find_emptied(emptied, position), is_emptied) {
+            (Ok(at), true) => emptied[at] = entry,
+            (Ok(at), false) => remove(emptied, at),
+            (Err(at), true) => insert(emptied, at, entry),
             (Err(_), false) => {}
         }
+        self.emptied.take_if(|it| it.is_empty());
     }
+}
+
+fn find_emptied(emptied: &[u64], position: u32) -> Result<usize, usize> {
+    let place = u64::from(position % RUN_SLOTS);
+    emptied.binary_search_by_key(&place, |entry| entry >> Slot::VERSION_BITS)
 }
 
 #[cfg(test)]

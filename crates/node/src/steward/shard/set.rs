@@ -3,9 +3,9 @@
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::ShardId;
-use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
+use hotshard_wire::prefetch::{prefetch, prefetch_each, prefetch_span, prefetch_whole};
 
-use super::index::Search;
+use super::index::prefetch_slots;
 use super::{STRIDE, ShardState};
 use crate::steward::read::cache::Cached;
 
@@ -17,27 +17,53 @@ const AHEAD: usize = 4;
 pub struct Ahead<'a>(ArrayVec<(&'a ShardState, u32), STRIDE>);
 
 impl<'a> Ahead<'a> {
-    /// Loads the notes of the tags' unpublished changes. A hash table takes no hint, so it looks them up.
-    #[inline]
-    pub fn prefetch_changes(&self) -> &Self {
-        self.0.iter().for_each(|(shard, tag)| _ = std::hint::black_box(shard.is_changing(*tag)));
-        self
-    }
-
-    /// Starts to load the slots that have the tags, and the cached records.
+    /// Starts to load the slots that have the tags, the notes of their changes, and the cached records.
     #[inline]
     pub fn prefetch_searches(&self) {
-        self.0.iter().for_each(|(shard, tag)| shard.index.prefetch_pages(*tag));
-        let mut searches = ArrayVec::<_, STRIDE>::new();
-        searches.extend(self.0.iter().filter_map(|(shard, tag)| shard.index.search(*tag)));
-        let cached = self.prefetch_cached();
-        searches.iter().for_each(Search::prefetch_slots);
-        cached.iter().for_each(|cached| cached.record.prefetch());
+        self.prefetch_buckets(|_| true);
+    }
+
+    /// The same for [sure](super::index::Index::find_sure) searches.
+    #[inline]
+    pub fn prefetch_homes(&self) {
+        self.prefetch_buckets(|shard| shard.needs_all_buckets);
+    }
+
+    #[inline]
+    fn prefetch_buckets(&self, needs_all: impl Fn(&ShardState) -> bool) {
+        let mut places = ArrayVec::<_, { 3 * STRIDE }>::new();
+        for &(shard, tag) in &self.0 {
+            let (index, shape) = (&shard.index, shard.index.shape());
+            let (home, others) = shape.choices(tag);
+            let mut add = |at: u32| places.push((index, shape.positions(at..at + 1)));
+            home.into_iter().for_each(&mut add);
+            if home.is_none() || needs_all(shard) {
+                others.into_iter().for_each(add);
+            }
+        }
+        self.prefetch_changes();
+        prefetch_slots(&places);
+        self.prefetch_cached().iter().for_each(|cached| cached.record.prefetch());
+    }
+
+    /// The same for slots whose positions are known.
+    #[inline]
+    pub fn prefetch_positions(&self, positions: impl Iterator<Item = u32>) {
+        let places =
+            self.0.iter().zip(positions).map(|((shard, _), at)| (&shard.index, at..at + 1));
+        self.prefetch_changes();
+        prefetch_slots(&ArrayVec::<_, STRIDE>::from_iter(places));
+        self.prefetch_cached();
+    }
+
+    #[inline]
+    fn prefetch_changes(&self) {
+        prefetch_each(self.0.iter().map(|(shard, tag)| shard.unpublished.stamps.addresses(*tag)));
     }
 
     /// Starts to load the tags' entries in the value caches.
     #[inline]
-    pub fn prefetch_cached(&self) -> ArrayVec<&'a Cached, STRIDE> {
+    fn prefetch_cached(&self) -> ArrayVec<&'a Cached, STRIDE> {
         // A branch on the filter would be mispredicted, which ends the overlap.
         let (mut likely, mut count) = ([0; STRIDE], 0);
         for (at, (shard, tag)) in self.0.iter().enumerate() {

@@ -32,9 +32,12 @@ pub fn larger(buckets: u32) -> u32 {
 
 /// The size for a table of this pool format in place of a former one. It takes no room for keys that are only
 /// expected, since the pool was sized for smaller tables. There is none if even the largest would be too small.
-pub fn converted(buckets: u32, keys: u32, first: u32) -> Option<u32> {
-    let (wanted, half_more) = (keys.div_ceil(KEYS_PER_BUCKET), buckets + buckets.div_ceil(2));
-    let grown = Cursor::grown(buckets, wanted.max(half_more).min(Cursor::BUCKETS));
+///
+/// A size can prove `too_small` for few keys, as those that outlive damage to a run of buckets lie close together.
+pub fn converted(buckets: u32, keys: u32, first: u32, too_small: u32) -> Option<u32> {
+    let half_more = |size: u32| size + size.div_ceil(2);
+    let wanted = keys.div_ceil(KEYS_PER_BUCKET).max(half_more(too_small));
+    let grown = Cursor::grown(buckets, wanted.max(half_more(buckets)).min(Cursor::BUCKETS));
     let size = shrunk(buckets, wanted, first, (2, 1)).map_or(grown, |size| size.min(grown));
     (Cursor::tells_apart(buckets, size) && keys <= size * MOST_KEYS_FOR_BUCKET).then_some(size)
 }
@@ -65,6 +68,10 @@ pub struct Sparseness {
 }
 
 impl Sparseness {
+    pub fn put_off(&mut self) {
+        (self.since, self.wanted) = (None, None);
+    }
+
     /// No table shrinks below `least`, which is the size that the cluster was created with, unless the pool
     /// `is_full`.
     pub fn follow(&mut self, index: &Index, least: u32, is_full: bool, now: Moment) {
@@ -105,10 +112,13 @@ mod tests {
             (1000, 4000, 1000..1016),
             (1000, 0, 64..80),
         ] {
-            let size = converted(buckets, keys, buckets).unwrap();
+            let size = converted(buckets, keys, buckets, 0).unwrap();
             assert!(sizes.contains(&size) && Cursor(0).at(1, buckets).bucket(size) == 0, "{size}");
         }
-        assert_eq!(converted(3 << 20, 30 << 20, 16), None);
+        assert_eq!(converted(3 << 20, 30 << 20, 16, 0), None);
+        for too_small in [79, 526, 800, 5000] {
+            assert!(converted(526, 300, 526, too_small) > Some(too_small));
+        }
     }
 
     proptest! {

@@ -17,8 +17,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::index::{Index, PAGE_BUCKETS};
 use super::reconcile::MOST_AWAITED;
 use crate::context::Context;
-use crate::log_reader::{Checked, Found, LogReader, Reply};
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
+use crate::log_reader::{Checked, Found, LogReader};
 
 /// The latest updates that have been seen for each tag and position. It outlasts rounds, or each would
 /// spare another of a hot key's records.

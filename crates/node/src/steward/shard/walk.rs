@@ -3,7 +3,7 @@
 use hotshard_format::ids::MapVersion;
 
 use crate::context::Context;
-use crate::steward::Waiter;
+use crate::context::asker::Waiter;
 use crate::steward::shard::ShardState;
 
 pub enum Next {

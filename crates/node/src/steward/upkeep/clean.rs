@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Proposal, SegmentState, Survey};
-use rustc_hash::{FxHashMap, FxHashSet};
+use hotshard_map::{Proposal, SegmentState, Space};
+use rustc_hash::FxHashSet;
 
 use crate::context::Context;
+use crate::context::asker::Waiter;
 use crate::pace::Every;
-use crate::steward::Waiter;
 use crate::steward::log::Log;
 use crate::steward::log::inventory::{Inventory, Item};
 use crate::steward::shard::ShardState;
@@ -23,14 +23,21 @@ use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
+use crate::steward::upkeep::emptied::{Emptied, LetGo};
 use crate::steward::upkeep::moves::{Moves, Parts};
+use crate::steward::upkeep::refused::Refused;
+use crate::steward::upkeep::survey::Surveyor;
 
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
 /// All is counted anew once one part in this many of the inventory is a surplus, which shards leave as they go.
-const SURPLUS_SHARE: u64 = 32;
+const SURPLUS_SHARE: u64 = 12;
+/// The pages that a shortage walks in a fifth of a second.
+const SHORT_WALK: u64 = 64_000;
 const SAMPLE: usize = 1024;
 const REVIEW: Duration = Duration::from_millis(2);
+/// While only the pace holds relocations back, no shard can become clean, and reviews are this much rarer.
+const RARER: u32 = 5;
 /// How often all clean shards are reported again while the round goes on.
 const REPEAT: Duration = Duration::from_millis(300);
 
@@ -58,6 +65,7 @@ pub struct Cleaning {
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
     unclaimed: Option<Box<Unclaimed>>,
+    let_go: LetGo,
 }
 
 impl Cleaning {
@@ -68,7 +76,7 @@ impl Cleaning {
     /// Whether the present round may be told that the shard has nothing in this segment.
     pub fn has_let_go(&self, ctx: &Context, segment: SegmentId) -> bool {
         Some(self.round) == ctx.map.globals.round
-            && matches!(self.stage, Stage::Flushing(_) | Stage::Clean)
+            && (matches!(self.stage, Stage::Flushing(_) | Stage::Clean) || self.let_go.has(segment))
             && is_victim(ctx, segment)
     }
 }
@@ -86,8 +94,9 @@ pub struct Cleaner {
     queue: Vec<ShardId>,
     fetches: u32,
     moves: Moves,
-    /// The sum of the round's surveys, by segment.
-    surveyed: FxHashMap<SegmentId, u32>,
+    surveyor: Surveyor,
+    emptied: Emptied,
+    refused: Refused,
     /// It has taken a step since clean shards were last reported again.
     has_advanced: bool,
     unreported: BTreeSet<ShardId>,
@@ -108,7 +117,7 @@ impl Cleaner {
             self.has_spared |= self.victims.remove(&id) && self.damaged.contains(&id);
         }
         if ctx.map.segment(id).is_none() {
-            inventory.forget(id, ctx.map.settings.segment_bytes);
+            inventory.forget(id);
         }
     }
 
@@ -117,6 +126,7 @@ impl Cleaner {
         if self.round != ctx.map.globals.round {
             self.begin(ctx, shards, &mut log.inventory);
         }
+        self.refused.poll(ctx, shards, log);
         let Some(round) = self.round else { return };
         // While puts wait for space, what they wait for is the cleaner.
         if ctx.map.globals.space.has_room()
@@ -125,7 +135,11 @@ impl Cleaner {
             self.effort.share.give_way(ctx.now);
         }
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
-        if self.review.due(ctx.now, period) {
+        if !(self.moves.has_unbegun() && self.queue.is_empty() && self.effort.has_room(ctx.now)) {
+            self.review.hasten(period);
+        }
+        self.surveyor.poll(ctx, &mut log.inventory, round);
+        if self.review.due(ctx.now, RARER * period) {
             self.review_shards(ctx, shards, log, round);
         }
         self.moves.log_some(ctx, (shards, log, writes));
@@ -137,9 +151,11 @@ impl Cleaner {
         }
     }
 
-    /// Begins some relocations, or else takes the next page.
+    /// Begins some relocations, or else takes the next page. A late steward walks first, since no victim can be
+    /// freed while one shard is not counted.
     fn step(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) -> Option<()> {
-        if self.moves.has_unbegun() {
+        let walks_first = self.effort.is_late && !self.queue.is_empty() && self.fetches < FETCHES;
+        if self.moves.has_unbegun() && !walks_first {
             return self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes));
         }
         let id = *self.queue.last()?;
@@ -197,7 +213,7 @@ impl Cleaner {
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
-        log: &Log,
+        log: &mut Log,
         round: MapVersion,
     ) {
         let repeat = self.repeat.due(ctx.now, REPEAT);
@@ -209,6 +225,9 @@ impl Cleaner {
         self.queue.clear();
         self.unfinished = false;
         shards.for_each(|shard| {
+            if shard.is_refused(ctx) {
+                return;
+            }
             let begins_again = match shard.cleaning.stage {
                 _ if shard.cleaning.round != round => shard.is_miscounted(),
                 Stage::Unwalked | Stage::Relocating => shard.is_miscounted(),
@@ -220,7 +239,9 @@ impl Cleaner {
             }
             if shard.cleaning.round != round || begins_again {
                 let unclaimed = Unclaimed::new(ctx, &shard.index).map(Box::new);
-                shard.cleaning = Cleaning { round, unclaimed, ..Cleaning::default() };
+                let before = std::mem::take(&mut shard.cleaning);
+                let let_go = if before.round == round { before.let_go } else { LetGo::default() };
+                shard.cleaning = Cleaning { round, unclaimed, let_go, ..Cleaning::default() };
             }
             under_way += u64::from(shard.relocating);
             if shard.cleaning.relocates
@@ -266,16 +287,51 @@ impl Cleaner {
         });
         self.effort.share.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
-        // A survey is long, so it is sent in few parts, and as late as it can be. The last goes before the
+        // A survey is long, so there are few, as late as they can be. The last goes before the
         // last clean shard is reported, so that the round cannot end without it.
         let is_held_up = repeat && !std::mem::take(&mut self.has_advanced);
-        if unsurveyed > 0 && (is_held_up || !self.unfinished) {
-            self.survey(ctx, shards, &log.inventory, round);
+        let may_end_early = self.may_end_early(ctx, shards);
+        let may_end = may_end_early || !self.unfinished;
+        if unsurveyed > 0 && (is_held_up || may_end) && !self.surveyor.is_busy() {
+            self.survey(ctx, shards, &mut log.inventory, round);
         }
+        if self.surveyor.is_busy() {
+            self.unfinished = true;
+            return;
+        }
+        if may_end_early {
+            self.list_emptied(ctx, shards, log, round);
+        }
+        ctx.proposals.extend(self.emptied.take_report(in_tables));
         // Each report is a change to the map, so only the last is sent at once.
         if !self.unfinished || self.reporting.proposal_due(ctx.now) {
             self.report(ctx, round);
         }
+    }
+
+    /// Whether it is time to say which victims are emptied, and the inventory alone can tell.
+    fn may_end_early(&self, ctx: &Context, shards: &Shards) -> bool {
+        self.unfinished
+            && self.effort.is_late
+            && matches!(self.effort.aim, Aim::Space | Aim::Repair)
+            && self.emptied.is_due(ctx.now)
+            && shards.all().all(|shard| {
+                shard.census.is_whole
+                    && !matches!(shard.cleaning.stage, Stage::Unwalked | Stage::GivenUp)
+                    && !is_unsteady(ctx, shard)
+            })
+    }
+
+    fn list_emptied(
+        &mut self,
+        ctx: &Context,
+        shards: &mut Shards,
+        log: &mut Log,
+        round: MapVersion,
+    ) {
+        let all = (shards.all().map(|shard| shard.id).collect(), log.committed);
+        self.emptied.begin(&mut log.inventory, (round, &self.victims), all, ctx.now);
+        shards.for_each(|shard| self.emptied.note_in(&mut shard.cleaning.let_go));
     }
 
     /// Whether no victim is left that an awaited slot may point at. It asks for those to leave the round.
@@ -291,10 +347,12 @@ impl Cleaner {
 
     fn begin(&mut self, ctx: &Context, shards: &mut Shards, inventory: &mut Inventory) {
         (self.round, self.moves) = (ctx.map.globals.round, Moves::default());
+        let victims = &self.victims;
+        let is_listed = inventory.set_victims(victims.iter().copied().collect())
+            || !upheld(Rule::WalkForUnlisted);
         if self.round.is_none() {
             return;
         }
-        let victims = Vec::from_iter(self.victims.iter().copied());
         let is_whole = !has_much_to_repair(ctx);
         let aims =
             victims.iter().filter_map(|&id| ctx.map.segment(id)).map(|row| match row.state {
@@ -303,21 +361,19 @@ impl Cleaner {
                 _ => Aim::Repair,
             });
         let aim = aims.max();
-        let is_exact =
-            aim.is_none_or(|aim| aim == Aim::Forfeit) || !ctx.map.globals.space.has_room();
-        let is_listed =
-            self.moves.take_lists(ctx, inventory, &victims) || !upheld(Rule::WalkForUnlisted);
-        self.effort.begin(self.moves.expected, aim.unwrap_or_default());
+        let pages = shards.all().map(|shard| u64::from(shard.index.pages())).sum();
+        let is_exact = needs_exact_count(aim, ctx.map.globals.space, pages);
+        self.effort.begin(inventory.left_in_victims(), aim.unwrap_or_default());
         if !is_listed
             || has_surplus(shards, inventory, is_exact)
             || shards.all().any(|shard| is_unsteady(ctx, shard))
         {
-            self.moves = Moves::default();
             inventory.clear();
             shards.for_each(ShardState::begin_census);
         }
         (self.has_advanced, self.has_spared) = (true, false);
-        self.surveyed.clear();
+        (self.moves, self.emptied) = (Moves::new(inventory), Emptied::new(ctx.now));
+        self.surveyor = Surveyor::default();
         self.unreported.clear();
         self.damaged.clear();
         self.review.reset();
@@ -342,37 +398,32 @@ impl Cleaner {
         shard.index.used_slots(page).for_each(|slot| {
             shard.cleaning.unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
             if !slot.is_lost() && self.victims.contains(&slot.segment()) {
-                self.moves.add(Item::new(shard.id, slot));
+                if self.effort.is_late && inventory.is_victim(slot.segment()) {
+                    self.moves.lists_have_more = true;
+                    self.effort.expect(slot.size());
+                } else {
+                    self.moves.add(Item::new(shard.id, slot));
+                }
             }
         });
     }
 
-    /// Tells of the shards that are counted by now, and of what the inventory has beyond the round's earlier surveys.
+    /// Begins a survey of the shards that are counted by now.
     fn survey(
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
-        inventory: &Inventory,
+        inventory: &mut Inventory,
         round: MapVersion,
     ) {
-        let mut sums = FxHashMap::<_, u32>::default();
-        for (segment, bytes) in inventory.live() {
-            let sum = sums.entry(segment).or_default();
-            *sum = sum.saturating_add(bytes);
-        }
-        let mut survey = Survey { round, shards: Vec::new(), live: Vec::new(), grown: 0 };
-        for (id, sum) in sums.into_iter().filter(|(id, _)| !self.victims.contains(id)) {
-            let told = self.surveyed.entry(id).or_default();
-            if sum > *told {
-                survey.live.push((id, sum - std::mem::replace(told, sum)));
-            }
-        }
+        let mut counted = Vec::new();
         shards.for_each(|shard| {
             if shard.census.is_whole && !std::mem::replace(&mut shard.cleaning.is_surveyed, true) {
-                survey.shards.push((shard.id, shard.census.live));
+                counted.push((shard.id, shard.census.live));
             }
         });
-        ctx.surveys.push(survey);
+        self.surveyor.begin(counted);
+        self.surveyor.poll(ctx, inventory, round);
     }
 
     /// Reports clean shards, and asks for damaged victims to leave the round.
@@ -389,10 +440,17 @@ impl Cleaner {
     }
 }
 
-/// Whether the inventory holds too much beyond the shards' own records. A round that is only for a survey, or on which
-/// the verdict of a full pool rests, `is_exact` and bears none.
-fn has_surplus(shards: &Shards, inventory: &Inventory, is_exact: bool) -> bool {
-    let held: u64 = inventory.live().map(|(_, bytes)| u64::from(bytes)).sum();
+/// A round that is only for a survey bears no surplus, and neither does one on which the verdict of a full pool rests.
+/// But puts that wait for a round's victims should not wait for a long walk of the index's `pages` too.
+fn needs_exact_count(aim: Option<Aim>, space: Space, pages: u64) -> bool {
+    aim.is_none_or(|aim| aim == Aim::Forfeit)
+        || space == Space::Full
+        || space == Space::Tight && pages <= SHORT_WALK
+}
+
+/// Whether the inventory holds too much beyond the shards' own records.
+fn has_surplus(shards: &Shards, inventory: &mut Inventory, is_exact: bool) -> bool {
+    let held = inventory.live_bytes();
     let own: u64 = shards.all().map(|shard| shard.census.live).sum();
     held.abs_diff(own) > if is_exact { 0 } else { held / SURPLUS_SHARE }
 }
@@ -417,4 +475,17 @@ fn has_much_to_repair(ctx: &Context) -> bool {
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
     ctx.map.segment(segment).is_some_and(|row| row.state.is_victim())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_index_is_not_counted_anew_while_puts_wait_for_victims() {
+        let is_exact = |aim, space| [1, 1_600_000].map(|it| needs_exact_count(aim, space, it));
+        assert_eq!(is_exact(Some(Aim::Space), Space::Tight), [true, false]);
+        assert_eq!(is_exact(Some(Aim::Space), Space::Full), [true; 2]);
+        assert_eq!(is_exact(None, Space::Tight), [true; 2]);
+    }
 }

@@ -20,6 +20,9 @@ use crate::steward::upkeep::share::Share;
 const PAGE: u64 = 50_000;
 const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
+/// Stewards share the gentle pace of a round for space, unless it would then last longer than this. If each
+/// went at that pace, many would together do in a burst what the writes leave them a long time for.
+const LONGEST_ROUND: Duration = Duration::from_secs(2);
 /// The least multiples while replicas are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
@@ -41,7 +44,9 @@ const GATHER: Duration = Duration::from_micros(500);
 /// The most urgent thing that a round is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Aim {
+    /// It has no victims, and some decision waits for its findings.
     #[default]
+    Survey,
     Space,
     Repair,
     /// Lost keys cannot be restored until their slots are deleted.
@@ -67,6 +72,8 @@ impl Pages {
 pub struct Effort {
     pacer: Pacer,
     stored: Option<u64>,
+    /// This steward's share of all shards.
+    part: f64,
     /// When the last pool round began, how long the one before took, and the time that this one makes up for.
     round: (Moment, Duration),
     since: Moment,
@@ -83,9 +90,12 @@ pub struct Effort {
     walking: u64,
     records: u64,
     moving: u64,
-    /// The work that all its records will be, by the last survey.
+    /// The work that all its records will be, by the inventory, and their bytes.
     expected: u64,
+    expected_bytes: u64,
     pub aim: Aim,
+    /// The room may run out before this steward's part is done. That lasts for the round.
+    pub is_late: bool,
     /// The multiple that repair has now. When that was set, and the node's busy time by then.
     repair_pace: f64,
     paced: (Moment, u64),
@@ -106,9 +116,13 @@ impl Effort {
         if ctx.map.globals.space.has_room() {
             self.share.follow(bytes as usize, ctx.now);
         }
-        let scale = ctx.map.shards.len() as f64 / shards.max(1) as f64;
-        let segments = bytes as f64 / f64::from(ctx.map.settings.segment_bytes);
-        self.pacer.follow(&ctx.map.globals, segments * scale, ctx.now);
+        self.part = shards.max(1) as f64 / ctx.map.shards.len().max(1) as f64;
+        self.pacer.follow(&ctx.map.globals, self.segments_of_all(ctx, bytes), ctx.now);
+    }
+
+    /// The segments that all stewards fill, if this one's part is so many bytes.
+    fn segments_of_all(&self, ctx: &Context, bytes: u64) -> f64 {
+        bytes as f64 / f64::from(ctx.map.settings.segment_bytes.max(1)) / self.part
     }
 
     /// Begins a round that is expected to move this many records and bytes here.
@@ -117,7 +131,13 @@ impl Effort {
             self.repair_pace = REPAIRING;
         }
         (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
+        (self.expected_bytes, self.is_late) = (bytes, false);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+    }
+
+    /// Takes in a record that a walk has found, and has left for later.
+    pub fn expect(&mut self, bytes: u32) {
+        self.expected = self.expected.max(self.moving) + RECORD + BYTE * u64::from(bytes);
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
@@ -128,9 +148,14 @@ impl Effort {
         let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
         let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
         let all = (left + self.walking + self.moving).max(1) as f64;
-        let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
+        let moves = self.segments_of_all(ctx, self.expected_bytes);
+        let speed = self.pacer.speed(left as f64 / all, moves, self.share.lag());
+        self.share.needs(speed * self.expected_bytes as f64);
+        let needed = speed * all / 1e9;
+        self.is_late |= self.pacer.is_late(left as f64 / all) || !ctx.map.globals.space.has_room();
         let least = match (self.aim, ctx.map.globals.space.has_room()) {
-            (Aim::Space, true) => 1.0,
+            (Aim::Survey, true) => 1.0,
+            (Aim::Space, true) => (all / LONGEST_ROUND.as_nanos() as f64).max(self.part).min(1.0),
             (Aim::Repair, true) => self.pace_repair(ctx),
             (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
@@ -142,7 +167,8 @@ impl Effort {
     }
 
     /// The least multiple while room is made for repair. A busy node gives up its haste, and one whose
-    /// callers wait goes down to the gentle pace. Cleaning that the free space calls for never gives way.
+    /// callers wait, or whose requests come densely, goes down to the gentle pace.
+    /// Cleaning that the free space calls for never gives way.
     fn pace_repair(&mut self, ctx: &Context) -> f64 {
         let ((since, busy_before), busy) = (self.paced, ctx.counters.busy_micros);
         let passed = ctx.now - since;
@@ -150,7 +176,7 @@ impl Effort {
             let is_busy = (busy - busy_before) as f64 > BUSY * passed.as_micros() as f64;
             let lower = self.repair_pace * GIVE_WAY.0;
             let higher = self.repair_pace * passed.min(LONGEST_GAP).as_secs_f64().exp2();
-            let pace = match (ctx.callers_held > since, is_busy) {
+            let pace = match (ctx.callers_held > since || !ctx.gathering.is_zero(), is_busy) {
                 (true, _) => lower,
                 (false, true) => lower.max(higher.min(REPAIRING)),
                 (false, false) => higher,
@@ -230,6 +256,30 @@ mod tests {
             moved.push(400 * (effort.records - before));
         }
         (moved[4000..].iter().sum::<u64>() + 500_000) / 1_000_000
+    }
+
+    #[test]
+    fn one_of_many_stewards_spreads_its_part_over_the_whole_round() {
+        let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
+        ctx.map.settings.segment_bytes = 4 << 20;
+        let mut moved = Vec::new();
+        // The headroom falls by 100 segments a second, and the round begins at 200.
+        for millis in 0..4000 {
+            (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
+            ctx.map.globals.headroom = 500 - millis as u32 / 10;
+            ctx.map.globals.round = (millis >= 3000).then(Default::default);
+            effort.follow(&ctx, 1);
+            effort.part = 1.0 / 32.0;
+            if millis == 3000 {
+                effort.begin((10_000, 4_000_000), Aim::Space);
+            }
+            effort.review(&ctx, Pages::default(), 0);
+            while millis >= 3000 && effort.records < 10_000 && effort.is_due(&mut ctx) {
+                effort.records(1, 400, ctx.now);
+            }
+            moved.push(effort.records);
+        }
+        assert!(moved[3000..].windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
     }
 
     #[test]

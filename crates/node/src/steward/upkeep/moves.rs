@@ -10,17 +10,17 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::batch::MOST_FRAMING;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 
 use crate::context::Context;
-use crate::log_reader::Reply;
-use crate::purpose::Purpose;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
 use crate::steward::log::Log;
 use crate::steward::log::changes::Change;
-use crate::steward::log::inventory::{Inventory, Item, Taken};
+use crate::steward::log::inventory::{Inventory, Item, ZoneId};
 use crate::steward::shard::{STRIDE, ShardState, Shards};
 use crate::steward::upkeep::effort::{Aim, Effort};
 use crate::steward::write::Writes;
@@ -49,32 +49,19 @@ struct Group {
 
 #[derive(Default)]
 pub struct Moves {
-    /// The victims' lists, and the records from those or from a walk that come next.
-    lists: Vec<Taken>,
+    /// The victims' zones, and the records from those or from a walk that come next.
+    zones: Vec<ZoneId>,
     found: VecDeque<Item>,
+    /// A walk has left records to the inventory, so its lists are gone over once more.
+    pub lists_have_more: bool,
     reading: VecDeque<Group>,
     /// How many records of each group are logged and not yet in all tables, by their last batch.
     logged: VecDeque<(BatchNumber, usize)>,
-    /// How many records and bytes the inventory had in the victims.
-    pub expected: (u64, u64),
 }
 
 impl Moves {
-    /// Says whether the lists have all that is counted in the victims.
-    pub fn take_lists(
-        &mut self,
-        ctx: &Context,
-        inventory: &mut Inventory,
-        victims: &[SegmentId],
-    ) -> bool {
-        let mut is_whole = true;
-        for &victim in victims {
-            is_whole &= inventory.take(victim, ctx.map.settings.segment_bytes, &mut self.lists);
-        }
-        for (records, bytes) in self.lists.iter().map(Taken::size) {
-            self.expected = (self.expected.0 + records, self.expected.1 + bytes);
-        }
-        is_whole
+    pub fn new(inventory: &mut Inventory) -> Self {
+        Self { zones: inventory.zones_to_empty(), ..Self::default() }
     }
 
     pub fn add(&mut self, item: Item) {
@@ -82,7 +69,7 @@ impl Moves {
     }
 
     pub fn has_unbegun(&self) -> bool {
-        !(self.found.is_empty() && self.lists.is_empty())
+        !(self.found.is_empty() && self.zones.is_empty()) || self.lists_have_more
     }
 
     /// How many have begun and not ended, apart from those that key queues have.
@@ -100,7 +87,16 @@ impl Moves {
         (shards, log, writes): Parts<'_>,
     ) -> Option<()> {
         let Some(&Item { segment, .. }) = self.found.front() else {
-            self.found.extend(self.lists.pop()?.into_items());
+            if self.zones.is_empty() && std::mem::take(&mut self.lists_have_more) {
+                self.zones = log.inventory.zones_to_empty();
+            }
+            let (zone, is_here) = (self.zones.pop()?, |id| shards.get(id).is_some());
+            self.found = log.inventory.items(zone, is_here, ctx.map.settings.segment_bytes).into();
+            // Nothing else bounds a poll that meets only the records of shards that have left.
+            if self.found.is_empty() {
+                ctx.wake_at(ctx.now);
+                return None;
+            }
             return Some(());
         };
         if log.is_backed_up() || !effort.has_room(ctx.now) || !effort.is_due(ctx) {
@@ -159,7 +155,7 @@ impl Moves {
             let Some(group) = next.and_then(|at| self.reading.remove(at)) else { return };
             shards
                 .prefetch_for_writes(group.items.iter().map(|(item, _)| item.of))
-                .prefetch_searches();
+                .prefetch_homes();
             allowance = allowance.saturating_sub(group.items.len());
             let (mut last, mut records) = (BatchNumber(0), 0);
             for (item, place) in group.items {
@@ -205,8 +201,10 @@ fn judge(
     item: Item,
     record: Option<Record<'_>>,
 ) -> Verdict {
-    let Some(found) = shard.index.find(item.of.tag()) else { return Verdict::Unusual };
     let is_same = |slot| Item::new(shard.id, slot) == item || !upheld(Rule::MoveIfUnchanged);
+    let Some(found) = shard.index.find_sure(item.of.tag(), is_same) else {
+        return Verdict::Unusual;
+    };
     let Some(&(position, slot)) = found.iter().find(|(_, slot)| is_same(*slot)) else {
         return Verdict::Dead;
     };

@@ -16,11 +16,25 @@ const LEAST: (usize, usize) = (48 << 10, 128 << 10);
 /// For how long the links count as full. It spans many round trips, so that upkeep does not take back
 /// each gap that it has left.
 const MEMORY: Duration = Duration::from_millis(250);
+/// The window stops growing once a relocation takes twice its span, even if the pool is only far away. So
+/// cleaning that is needed may also have what its pace moves during a relocation, within these multiples
+/// of what clients store.
+const OUTRUN: (usize, usize) = (2, 6);
+/// Each of these takes about as long as a relocation: a round's start, its last relocation, the commit of the
+/// report, and the barrier. One more is slack, since the round waits for its last steward.
+const LAG_TRIPS: u32 = 5;
+/// The longest time that a relocation counts for there.
+const LONGEST_TRIP: Duration = Duration::from_millis(250);
+const SPAN_MILLIS: u64 = 50;
 
 #[derive(Default)]
 pub struct Share {
-    window: Window<50>,
-    clients: Window<50>,
+    window: Window<SPAN_MILLIS>,
+    clients: Window<SPAN_MILLIS>,
+    /// How long relocations have lately taken.
+    trip: Duration,
+    /// The bytes that the free space calls for in a span.
+    needed: usize,
     /// For each group of relocations under way, the oldest first: how many had begun with it, its size, and when it began.
     begun: VecDeque<(usize, usize, Moment)>,
     count: usize,
@@ -32,6 +46,15 @@ impl Share {
     pub fn follow(&mut self, bytes: usize, now: Moment) {
         self.clients.sent(bytes);
         self.clients.answered(bytes, now, now);
+    }
+
+    pub fn needs(&mut self, bytes_per_second: f64) {
+        self.needed = (bytes_per_second * SPAN_MILLIS as f64 / 1000.0) as usize;
+    }
+
+    /// How much longer a round takes to give room than to begin its relocations.
+    pub fn lag(&self) -> Duration {
+        self.trip * LAG_TRIPS
     }
 
     pub fn begin(&mut self, count: usize, bytes: u32, now: Moment) {
@@ -46,6 +69,7 @@ impl Share {
             self.begun.pop_front_if(|(count, ..)| *count + under_way <= self.count)
         {
             self.window.answered(bytes, began, now);
+            self.trip = (self.trip * 7 + LONGEST_TRIP.min(now - began)) / 8;
         }
     }
 
@@ -58,12 +82,51 @@ impl Share {
     pub fn has_room(&self, is_needed: bool, now: Moment) -> bool {
         let least = self.clients.size(LEAST.0).min(LEAST.1);
         let window = self.window.size(least);
+        let clients = self.clients.size(0);
+        let pace = self.needed.clamp(OUTRUN.0 * clients, OUTRUN.1 * clients);
+        let beside = pace * self.trip.as_millis() as usize / SPAN_MILLIS as usize;
         self.window.in_flight()
             < match (now < self.full_until, is_needed) {
-                (false, true) => 4 * window,
+                (false, true) => (4 * window).max(beside),
                 (false, false) => window.max(2 * least),
-                (true, true) => window / 2,
+                (true, true) => (window / 2).max(beside),
                 (true, false) => window / 4,
             }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The MB that are moved a second over six trips of 150 ms, beside clients that store 10.
+    fn moved(needed: Option<usize>, links_are_full: bool) -> usize {
+        let (mut share, mut under_way, mut groups) = (Share::default(), VecDeque::new(), 0);
+        share.needs(needed.unwrap_or(0) as f64 * 1e6);
+        for millis in 0..3000 {
+            let now = Moment(millis * 1_000_000);
+            share.follow(10_000, now);
+            if links_are_full {
+                share.give_way(now);
+            }
+            under_way.retain(|began| began + 150 > millis);
+            share.keep(under_way.len(), now);
+            // The pace would allow 30 MB a second more than is needed.
+            let most = under_way.len() + 3 + needed.unwrap_or(0) / 10;
+            while under_way.len() < most && share.has_room(needed.is_some(), now) {
+                share.begin(1, 10_000, now);
+                under_way.push_back(millis);
+                groups += usize::from(millis >= 2100);
+            }
+        }
+        (groups + 45) / 90
+    }
+
+    #[test]
+    fn needed_cleaning_keeps_up_with_clients_in_a_distant_pool() {
+        assert!([false, true].into_iter().all(|full| (19..=22).contains(&moved(Some(0), full))));
+        assert!((38..=42).contains(&moved(Some(40), true)));
+        assert!((57..=63).contains(&moved(Some(80), true)));
+        assert!(moved(None, false) <= 2 && moved(None, true) == 0);
     }
 }

@@ -7,10 +7,10 @@ use arrayvec::ArrayVec;
 use hotshard_wire::prefetch::{prefetch_start, prefetch_whole};
 
 use super::apply::put_value;
-use super::queue_table::QueueId;
 use super::work::Queued;
 use super::{Parts, Writes};
 use crate::context::Context;
+use crate::context::tokens::QueueId;
 use crate::steward::shard::{Ahead, STRIDE, Shards};
 
 impl Writes {
@@ -19,7 +19,7 @@ impl Writes {
     pub(super) fn prefetch_ready(&self, ctx: &Context, shards: &Shards, stride: &[QueueId]) {
         let ahead = self.prefetch_queues(ctx, shards, stride);
         self.first_writes(stride).for_each(prefetch_whole);
-        ahead.prefetch_changes().prefetch_searches();
+        ahead.prefetch_searches();
         let queues = stride
             .iter()
             .filter_map(|&id| Some((shards.get(id.of.shard())?, self.queues.get(id)?)));
@@ -42,7 +42,7 @@ impl Writes {
         stride.iter().for_each(|id| parts.reads.sketch.prefetch(id.of));
         let ahead = self.prefetch_queues(ctx, parts.shards, stride);
         self.first_writes(stride).for_each(prefetch_whole);
-        ahead.prefetch_changes().prefetch_searches();
+        ahead.prefetch_searches();
         self.first_writes(stride).for_each(|queued| prefetch_start(put_value(&queued.write)));
     }
 

@@ -14,9 +14,9 @@ use super::change::Logger;
 use super::ids::lost_until;
 use super::step::terms;
 use crate::channel::pool::Unreadable;
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
 use crate::steward::log::changes::Change;
 use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
@@ -27,25 +27,30 @@ pub fn needs_no_value(write: &Write) -> bool {
     is_blind(write) || matches!(write, Write::Delete { return_old: false })
 }
 
-/// The key's slot, or a vacancy if it has none, provided that the slots `found` under its tag leave
-/// no doubt, and that its record has nothing to carry over.
-///
-/// Only a record says whether it has expired.
+/// Whether nothing limits what may be written to the key.
 #[inline]
-pub fn place(
-    ctx: &Context,
-    shard: &mut ShardState,
-    (tag, key): (u32, &[u8]),
-    found: &[(u32, Slot)],
-) -> Option<(u32, Slot)> {
-    match *found {
-        _ if ctx.map.globals.space != Space::Ample => None,
-        [(position, slot)] => {
-            let is_own = slot.proof() == Some(ctx.checksums.of_key(key))
-                || !upheld(Rule::ProvenKey) && slot.is_visible();
-            (is_own && !slot.is_expiring()).then_some((position, slot))
-        }
-        [] if shard.renewal.may_delete => None,
+fn is_free(ctx: &Context, key: &[u8]) -> bool {
+    ctx.map.globals.space == Space::Ample && !ctx.map.feed.awaits_restore(key)
+}
+
+/// Tells whether a slot says all that such a write of the key needs. Only a record says whether it has expired.
+#[inline]
+pub fn suffices(ctx: &Context, key: &[u8]) -> impl Fn(Slot) -> bool + use<> {
+    let (proof, is_free) = (ctx.checksums.of_key(key), is_free(ctx, key));
+    move |slot| {
+        let is_own = slot.proof() == Some(proof) || !upheld(Rule::ProvenKey) && slot.is_visible();
+        is_own && is_free && !slot.is_expiring()
+    }
+}
+
+/// The key's slot, or a vacancy if it has none, provided that the slots in memory leave no doubt, and
+/// that its record has nothing to carry over.
+#[inline(always)]
+pub fn place(ctx: &Context, shard: &mut ShardState, tag: u32, key: &[u8]) -> Option<(u32, Slot)> {
+    let suffices = suffices(ctx, key);
+    match *shard.index.find_sure(tag, &suffices)? {
+        [(position, slot)] => suffices(slot).then_some((position, slot)),
+        [] if !is_free(ctx, key) || shard.renewal.may_delete => None,
         [] if lost_until(ctx, ctx.map.ageing.accepted_loss).is_some() => None,
         [] => shard.vacancy(tag),
         _ => None,
@@ -54,7 +59,7 @@ pub fn place(
 
 impl Logger<'_> {
     /// Applies a write that [needs no value](needs_no_value) at its [`place`].
-    #[inline]
+    #[inline(always)]
     pub fn write_blind(
         self,
         sketch: &mut Sketch,
@@ -89,8 +94,8 @@ impl Logger<'_> {
         let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
         let noted = state.noted(self.ctx, key);
         let record = state.record(key).map(|it| Record { value: value.unwrap_or(it.value), ..it });
-        // Another key may have the tag in a bucket that is not here.
-        let is_alone = || self.shard.index.find(of.tag()).is_some();
+        // Another key may have the tag in a bucket that was not searched, or is not here.
+        let is_alone = || self.shard.index.find(of.tag()).is_some_and(|found| found.len() <= 1);
         let cached = record.filter(|_| is_cached || sketch.sees(of) && is_alone()).map(Into::into);
         let change = Change::Value(cached);
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));

@@ -7,10 +7,11 @@ use hotshard_format::batch::{Entry, USUAL_REPLY, USUAL_UPDATE, Update};
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
+use hotshard_wire::prefetch::claim_next;
 
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
 use crate::steward::log::Log;
 use crate::steward::log::changes::{Change, Logged, Progress, Reply};
 use crate::steward::log::inventory::footprint;
@@ -33,7 +34,7 @@ pub struct Logger<'a> {
 impl Logger<'_> {
     /// Appends the slot's next content and the replies to the open batch. A change of value also
     /// recalls the key's copies, while the batch is on its way. `dates` are the earliest of its writes.
-    #[inline]
+    #[inline(always)]
     pub fn log(
         self,
         tag: u32,
@@ -47,6 +48,7 @@ impl Logger<'_> {
         let (of, lead) = (Fingerprint::new(shard.id, tag), log.lead());
         let (batch, OpenBatch { builder, changes }) = log.open_batch(stream, dates);
         let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));
+        claim_next(builder.buffer(), new.size() as usize);
         let new = match shard.index.shape().is_former {
             true => new.after(old),
             false => new.with_version(lead + batch.0),
@@ -60,8 +62,10 @@ impl Logger<'_> {
             builder.entry(&Entry::Reply { origin, request, result });
         }
         let replies = first as u32..changes.replies.len() as u32;
-        let (answered, progress) = (replies.len(), Progress::Uncommitted);
-        changes.list.push(Logged { of, position, old, new, progress, change, replies });
+        let answered = replies.len();
+        changes.progress.push(Progress::Uncommitted);
+        let effect = changes.keep(change);
+        changes.list.push(Logged { of, position, old, new, effect, replies });
         log.close_if_long(ctx);
         shard.note_logged((tag, dates.stamp), (position, old), batch);
 
@@ -85,6 +89,7 @@ impl Logger<'_> {
         if answered > 0 || record.is_some_and(|it| it.role == Role::Chunk) {
             let bytes = record.map_or(0, |it| it.length()) + USUAL_UPDATE + USUAL_REPLY * answered;
             ctx.counters.stored_bytes += bytes as u64;
+            log.count_written(stream, bytes);
         }
         if let Some(entry) = shard.cache.get_mut(tag) {
             entry.written(ctx.peers.len());

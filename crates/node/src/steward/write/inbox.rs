@@ -5,6 +5,7 @@
 //! swaps and post with no pause, which also keeps the time short in which readers meet unsettled slots.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
@@ -14,7 +15,7 @@ use hotshard_format::peer::SentWrite;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, SHORT_LAG};
 use hotshard_format::write::Error;
-use hotshard_wire::prefetch::{prefetch_start, prefetch_whole};
+use hotshard_wire::prefetch::{claim_next, prefetch_start, prefetch_whole};
 
 use super::apply::put_value;
 use super::blind::{self, needs_no_value};
@@ -25,13 +26,15 @@ use super::work::{Key, Queued, date};
 use super::{Parts, Writes};
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
 use crate::steward::shard::STRIDE;
 
-/// Writes are taken this many strides at a time, so that lookups wait behind no more.
-const STRIDES_AT_ONCE: usize = 32;
+/// Writes are taken this many at a time, so that lookups wait behind no more.
+const SLICE: usize = 4 * STRIDE;
+/// The most that one cycle takes. With more than that, the steward is behind.
+const CYCLE: usize = 16 * SLICE;
 /// The inbox gives back what a burst has made it take beyond this many bytes.
 const KEPT_BYTES: usize = 4 << 20;
 
@@ -43,6 +46,7 @@ struct Arrival {
     deadline: Moment,
     /// It gets them with its proof.
     dates: Dates,
+    proven_at: Moment,
     patience: u16,
     key_length: u16,
     /// Of its key and its write, and how many bytes came before those.
@@ -55,6 +59,8 @@ pub struct Inbox {
     arrivals: VecDeque<Arrival>,
     /// This many of them have their proofs.
     proven: usize,
+    /// The present cycle has yet to take this many of those.
+    left: usize,
     /// Their keys and writes, and how many bytes came before.
     bytes: Vec<u8>,
     first: u64,
@@ -71,6 +77,15 @@ impl Inbox {
 
     pub fn has_proven(&self) -> bool {
         self.proven > 0
+    }
+
+    pub fn is_mid_cycle(&self) -> bool {
+        self.left > 0
+    }
+
+    /// Whether the next cycle should not wait for more writes to gather.
+    pub fn is_behind(&self) -> bool {
+        self.proven - self.left > 2 * SLICE
     }
 
     /// What it counts against the limit on queued writes.
@@ -94,12 +109,14 @@ impl Inbox {
             asker: Asker { peer, request },
             deadline,
             dates: Dates::NONE,
+            proven_at: Moment::NEVER,
             patience,
             key_length,
             length: bytes.len() as u32,
             at: self.first + self.bytes.len() as u64,
         });
         self.bytes.extend_from_slice(bytes);
+        claim_next(&self.bytes, bytes.len());
     }
 
     #[inline]
@@ -116,7 +133,8 @@ impl Inbox {
     /// From now on, the next write counts among those that the steward has taken up.
     #[inline]
     pub fn prove(&mut self, ctx: &mut Context) {
-        let Arrival { asker, deadline, dates, .. } = &mut self.arrivals[self.proven];
+        let Arrival { asker, deadline, dates, proven_at, .. } = &mut self.arrivals[self.proven];
+        *proven_at = ctx.now;
         date(ctx, *asker, *deadline, dates);
         self.proven += 1;
     }
@@ -130,12 +148,29 @@ impl Inbox {
         for arrival in self.arrivals.drain(..=std::mem::take(&mut self.proven)) {
             arrival.asker.turn_away(ctx, Unreadable::ForNow);
         }
+        self.left = 0;
         self.compact();
+    }
+
+    /// Refuses the writes that have waited too long for the thread, while it is behind. In their turn they would
+    /// be refused too, but after their origins had given up. Says whether there were any.
+    fn shed(&mut self, ctx: &mut Context, patience: Duration) -> bool {
+        let before = self.proven;
+        while self.proven > 2 * SLICE
+            && let Some(old) = self.arrivals.pop_front_if(|it| ctx.now - it.proven_at > patience)
+        {
+            old.asker.shed(ctx);
+            (self.proven, self.left) = (self.proven - 1, self.left.saturating_sub(1));
+        }
+        self.proven < before
     }
 
     /// The next writes so go to memory that is likely to be in the processor's cache.
     fn compact(&mut self) {
         let spent = self.spent();
+        if self.arrivals.is_empty() {
+            self.arrivals.clear();
+        }
         if spent >= self.bytes.len() - spent {
             self.bytes.drain(..spent);
             self.first += spent as u64;
@@ -153,6 +188,9 @@ impl Inbox {
     /// When the next cycle begins. It waits for that proof, but no longer than it has gathered.
     #[inline]
     pub fn cycle_due(&self, ctx: &Context) -> Moment {
+        if self.is_mid_cycle() {
+            return ctx.now;
+        }
         let due = self.proof_due(ctx);
         if ctx.proofs.held_since() <= due { due + ctx.gathering } else { due }
     }
@@ -162,8 +200,14 @@ impl Writes {
     /// Logs the writes in the inbox that need nothing else, and gives the others to their keys' queues.
     pub(super) fn take_inbox(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
         let mut inbox = std::mem::take(&mut self.inbox);
-        for _ in 0..STRIDES_AT_ONCE {
-            let count = inbox.proven.min(STRIDE);
+        if inbox.shed(ctx, self.queues.overload.longest_wait(ctx.now)) {
+            self.queues.overload.note(ctx.now);
+        }
+        if !inbox.is_mid_cycle() {
+            inbox.left = inbox.proven.min(CYCLE);
+        }
+        for _ in 0..if inbox.is_behind() { CYCLE / 2 } else { SLICE } / STRIDE {
+            let count = inbox.left.min(STRIDE);
             if count == 0 || ctx.turn.is_spent() {
                 break;
             }
@@ -171,16 +215,17 @@ impl Writes {
             arrivals.clone().for_each(|arrival| prefetch_start(inbox.bytes_of(arrival)));
             let mut stride = ArrayVec::<_, STRIDE>::new();
             stride.extend(arrivals.map(|arrival| (arrival, inbox.open(arrival))));
+            self.queues.prefetch_searches(stride.iter().map(|(arrival, _)| arrival.of));
             let blind = stride.iter().filter(|(_, (_, lent))| needs_no_value(&lent.write));
             let blind = blind.map(|(arrival, _)| arrival.of).inspect(|&of| {
                 prefetch_whole(ctx.shard(of.shard()));
                 parts.reads.sketch.prefetch(of);
             });
-            parts.shards.prefetch_for_writes(blind).prefetch_changes().prefetch_searches();
+            parts.shards.prefetch_for_writes(blind).prefetch_homes();
             stride.drain(..).for_each(|(arrival, write)| self.take(ctx, parts, arrival, write));
             drop(stride);
             inbox.arrivals.drain(..count);
-            inbox.proven -= count;
+            (inbox.proven, inbox.left) = (inbox.proven - count, inbox.left - count);
         }
         inbox.compact();
         self.inbox = inbox;
@@ -253,7 +298,6 @@ impl Writes {
             && dates.limit > now + pool.time_needed(length)
             && dates.stamp >= ctx.cutoff.at(now).max(now.before(SHORT_LAG))
             && ctx.cutoff.of_heir(shard.id, now).is_none_or(|since| dates.stamp >= since);
-        let found = shard.index.find(of.tag()).filter(|_| is_clear)?;
-        blind::place(ctx, shard, (of.tag(), key), &found)
+        is_clear.then(|| blind::place(ctx, shard, of.tag(), key))?
     }
 }

@@ -13,7 +13,7 @@
 //!    AwaitingPublish ◄────┘ └─► no work
 //! ```
 //!
-//! A running queue goes back to `Ready` when the [turn](crate::turn) is spent, and by way of
+//! A running queue goes back to `Ready` when the [turn](crate::context::turn) is spent, and by way of
 //! `AwaitingPass` if its next step is a heavy one.
 
 use std::collections::VecDeque;
@@ -25,20 +25,19 @@ use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, SHORT_LAG};
 use hotshard_format::write::Error;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ids::Chore;
-use super::queue_table::{QueueId, QueueTable};
+use super::queue_table::QueueTable;
 use super::work::{Kept, Queued, Task};
 use crate::channel::pool::Unreadable;
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::pace::{Every, OVERLOAD};
+use crate::context::tokens::QueueId;
+use crate::pace::{Every, Overload};
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
 
-/// The longest wait for a log that moves.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// So few that wait are no overload, and to refuse them would relieve nothing. They wait until they are overdue.
 const SHORT_LINE: usize = STRIDE;
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
@@ -240,7 +239,7 @@ impl KeyQueue {
     fn shed(&mut self, ctx: &mut Context, came: Moment) {
         while let Some(queued) = self.writes.pop_front_if(|first| first.came < came) {
             self.bytes -= bytes(&queued);
-            queued.asker.reply(ctx, Err(Error::TryAgain));
+            queued.asker.shed(ctx);
         }
     }
 }
@@ -257,6 +256,8 @@ struct LogWait {
 pub struct KeyQueues {
     active: QueueTable<KeyQueue>,
     ready: VecDeque<QueueId>,
+    /// The first so many of them have been ready since then.
+    long_ready: (usize, Moment),
     /// It may still name a queue that a read has woken.
     stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
@@ -265,7 +266,10 @@ pub struct KeyQueues {
     reading: usize,
     retry: Every,
     hopeless: Every,
-    overloaded_until: Moment,
+    pub overload: Overload,
+    /// When each shard's oldest write came, as of the last survey.
+    oldest: FxHashMap<ShardId, Moment>,
+    survey: Every,
     /// The sum of the queues' `pass`.
     passes: u32,
     /// The sum of the queues' `bytes`.
@@ -303,7 +307,7 @@ impl KeyQueues {
         !self.stalled.is_empty() || !self.awaiting_pass.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push_write(&mut self, queued: Queued) {
         self.bytes += bytes(&queued) as usize;
         let (of, is_read) = (queued.of, queued.is_read());
@@ -336,6 +340,20 @@ impl KeyQueues {
             u32::from(!std::mem::replace(&mut queue.upkeep, Upkeep::RelocationDue).relocates());
     }
 
+    /// Whether a write to the shard that `came` earlier still waits, and has time left. The answer may be a little old.
+    pub fn has_write_before(&mut self, ctx: &Context, shard: ShardId, came: Moment) -> bool {
+        let pause = RECHECK.max(Duration::from_micros(1) * self.active.len() as u32);
+        if self.survey.due(ctx.now, pause) {
+            self.oldest.clear();
+            let has_time = |it: &&Queued| (ctx.shown()..Moment::NEVER).contains(&it.dates.limit);
+            for first in self.active.iter().filter_map(|(_, it)| it.writes.iter().find(has_time)) {
+                let oldest = self.oldest.entry(first.of.shard()).or_insert(first.came);
+                *oldest = first.came.min(*oldest);
+            }
+        }
+        self.oldest.get(&shard).is_some_and(|oldest| *oldest < came)
+    }
+
     pub fn is_in_upkeep(&self, of: Fingerprint) -> bool {
         self.find(of).and_then(|id| self.get(id)).is_some_and(KeyQueue::is_in_upkeep)
     }
@@ -353,6 +371,11 @@ impl KeyQueues {
     #[inline]
     pub fn prefetch(&self, id: QueueId) {
         self.active.prefetch(id);
+    }
+
+    #[inline]
+    pub fn prefetch_searches(&self, keys: impl Iterator<Item = Fingerprint>) {
+        self.active.prefetch_searches(keys);
     }
 
     pub fn shrink(&mut self) {
@@ -426,7 +449,15 @@ impl KeyQueues {
     }
 
     #[inline]
-    pub fn next_ready(&mut self) -> ArrayVec<QueueId, STRIDE> {
+    pub fn next_ready(&mut self, now: Moment) -> ArrayVec<QueueId, STRIDE> {
+        let (count, since) = match self.long_ready {
+            (0, _) => (self.ready.len(), now),
+            counted => counted,
+        };
+        if count > SHORT_LINE && now - since > self.overload.longest_wait(now) {
+            self.overload.note(now);
+        }
+        self.long_ready = (count.saturating_sub(STRIDE), since);
         self.ready.drain(..self.ready.len().min(STRIDE)).collect()
     }
 
@@ -443,13 +474,17 @@ impl KeyQueues {
 
     /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown. While the
     /// pool has a queue, so would those behind a read or a change of their key.
+    ///
+    /// In an overload it takes out the ready queues that are left with no work, which would keep the line as long.
     #[inline]
-    pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
+    #[must_use]
+    pub fn refuse_hopeless(&mut self, ctx: &mut Context) -> VecDeque<QueueId> {
         let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
-        let is_overloaded = ctx.now < self.overloaded_until;
+        let line = self.awaiting_log.len() + self.ready.len();
+        let is_overloaded = self.overload.is_on(ctx.now) && line > SHORT_LINE;
         let is_pool_slow = is_overloaded || ctx.pool.backlog() >= HOPELESS.0;
         if !(is_any_put_off || is_pool_slow) || !self.hopeless.due(ctx.now, HOPELESS.0) {
-            return;
+            return VecDeque::new();
         }
         let waiting: Vec<QueueId> = if is_pool_slow {
             self.active.iter().filter(|(_, it)| !it.writes.is_empty()).map(|(id, _)| id).collect()
@@ -460,13 +495,18 @@ impl KeyQueues {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
             queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);
-            let has_turn =
-                matches!(queue.stage, Stage::Ready | Stage::Reading | Stage::AwaitingLog);
-            if is_overloaded && !has_turn {
-                queue.shed(ctx, ctx.now.before(PATIENCE));
+            if is_overloaded {
+                queue.shed(ctx, ctx.now.before(Overload::LONG_LINE));
             }
             self.bytes -= (before - queue.bytes) as usize;
         }
+        let mut idle = VecDeque::new();
+        if is_overloaded {
+            let is_idle = |id: &QueueId| self.active.get(*id).is_some_and(|it| it.task().is_none());
+            (idle, self.ready) = self.ready.drain(..).partition(is_idle);
+            self.long_ready.0 = self.long_ready.0.saturating_sub(idle.len());
+        }
+        idle
     }
 
     /// Takes note that the queue's read has failed, or that it has waited for the log too long.
@@ -503,19 +543,20 @@ impl KeyQueues {
     #[inline]
     pub fn end_long_waits(&mut self, ctx: &mut Context, committed: BatchNumber) {
         let now = ctx.now;
-        let patience = if now < self.overloaded_until { OVERLOAD.0 } else { PATIENCE };
+        let patience = self.overload.longest_wait(now);
         let is_long = self.awaiting_log.len() > SHORT_LINE;
         while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > patience)
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
-            let mut due = ctx.shown();
-            if is_long && wait.committed < committed {
-                (due, self.overloaded_until) = (Moment::NEVER, now + OVERLOAD.1);
+            let overflows = is_long && wait.committed < committed;
+            if overflows {
+                self.overload.note(now);
             }
-            let came = if now < self.overloaded_until { now.before(PATIENCE) } else { Moment(0) };
             self.run(wait.id, now, |queue| {
-                queue.refuse_due(ctx, due);
-                queue.shed(ctx, came);
+                match overflows {
+                    true => queue.shed(ctx, Moment::NEVER),
+                    false => queue.refuse_due(ctx, ctx.shown()),
+                }
                 Some(Wait::Retry)
             });
         }

@@ -21,7 +21,6 @@ use self::ids::{Done, Ids};
 use self::inbox::Inbox;
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
 use self::outlook::Outlook;
-use self::queue_table::QueueId;
 use self::step::{Pause, WriteStep};
 use self::work::{Fresh, Queued};
 use super::log::Log;
@@ -31,6 +30,7 @@ use super::spare::Spare;
 use super::upkeep::timers::Timers;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::context::tokens::QueueId;
 
 /// Key queues are run this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 8;
@@ -98,19 +98,28 @@ impl Writes {
         self.queues.end_long_waits(ctx, parts.log.committed);
         self.queues.retry_stalled(ctx.now);
         self.take_inbox(ctx, parts);
+        // A hot key's writes of the whole cycle are combined.
+        if self.inbox.is_mid_cycle() && !self.inbox.is_behind() && !ctx.turn.is_spent() {
+            return self.behind = false;
+        }
         for _ in 0..STRIDES_AT_ONCE {
             self.queues.give_passes();
             if !self.queues.has_ready() || ctx.turn.is_spent() {
                 break;
             }
-            let stride = self.queues.next_ready();
+            let stride = self.queues.next_ready(ctx.now);
             self.prefetch_ready(ctx, parts.shards, &stride);
             stride.iter().for_each(|&id| self.advance(ctx, parts, id, Fresh::Nothing));
         }
         self.queues.give_passes();
-        self.queues.refuse_hopeless(ctx);
+        for idle in self.queues.refuse_hopeless(ctx) {
+            self.advance(ctx, parts, idle, Fresh::Nothing);
+        }
         let is_put_off = self.queues.awaits_log() && ctx.turn.is_spent();
-        self.behind = self.queues.has_ready() || self.inbox.has_proven() || is_put_off;
+        self.behind = self.queues.has_ready()
+            || self.inbox.is_behind()
+            || self.inbox.is_mid_cycle()
+            || is_put_off;
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only
@@ -129,12 +138,16 @@ impl Writes {
             if needs_it && !matches!(fresh, Fresh::Nothing) {
                 queue.kept.get_or_insert_default().add(fresh);
             }
+            if let Some(shard) = parts.shards.get_mut(id.of.shard()) {
+                shard.index.hold(id.of.tag(), needs_it && !matches!(wait, Some(Wait::Retry)));
+            }
             wait
         });
         self.behind |= ctx.turn.is_spent();
         if !self.ids.chores.is_empty() {
             self.ids.chores.drain(..).for_each(|(of, chore)| self.queues.push_chore(of, chore));
         }
+        self.ids.moved.send_questions(ctx);
         if std::mem::take(&mut self.ids.progressed) {
             self.queues.retry_soon();
         }
@@ -192,5 +205,81 @@ fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queu
     queue.end_upkeep(shard);
     while let Some(chore) = queue.pop_chore() {
         shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hotshard_format::Fingerprint;
+    use hotshard_format::ids::{RequestId, ShardId};
+    use hotshard_format::packed::PackedWrite;
+    use hotshard_format::peer::SentWrite;
+    use hotshard_format::time::Moment;
+    use hotshard_format::write::Write;
+    use hotshard_map::{Placement, Shard, Tables};
+
+    use super::*;
+    use crate::Config;
+    use crate::context::asker::Asker;
+
+    /// Has 10,000 writes `come` to a steward, and returns how many turns of this length it needs to answer them.
+    fn turns(millis: u64, come: impl Fn(&mut Writes, &mut Context, u32)) -> usize {
+        let (mut writes, ctx) = (Writes::default(), &mut Context::new(Config::for_tests()));
+        let (epoch, draft, retabled, handed_over, start, (steward, born)) = Default::default();
+        let (placement, tables) = (Placement { steward, owned: true }, Tables::new(born, 0, []));
+        ctx.map.shards.push(Shard {
+            placement,
+            epoch,
+            tables,
+            draft,
+            retabled,
+            handed_over,
+            start,
+        });
+        ctx.map.settings.shards = 1;
+        (1..=10_000).for_each(|nth| come(&mut writes, ctx, nth));
+        let (shards, log, reads) = &mut Default::default();
+        let turns = (1..100).find(|_| {
+            writes.serve(ctx, &mut Parts { shards, log, reads });
+            writes.queues.audit(|_| false);
+            (ctx.now, ctx.turn) = (ctx.now + Duration::from_millis(millis), ctx.turn.fresh());
+            writes.is_empty()
+        });
+        turns.unwrap()
+    }
+
+    #[test]
+    fn a_starved_steward_does_not_let_its_inbox_grow_old() {
+        let come = |writes: &mut Writes, ctx: &mut Context, nth: u32| {
+            let mut frame = Vec::new();
+            let write = PackedWrite::new(b"key", &Write::Increment(1), Duration::ZERO).unwrap();
+            write.encode(RequestId(nth.into()), Moment::NEVER, &mut frame);
+            writes.inbox.push(ctx, Default::default(), SentWrite::take(&frame).unwrap().0);
+            writes.inbox.prove(ctx);
+        };
+        assert_eq!([turns(10, come), turns(200, come)], [23, 4]);
+    }
+
+    #[test]
+    fn a_starved_steward_does_not_let_its_ready_key_queues_grow_old() {
+        let come = |writes: &mut Writes, ctx: &mut Context, nth: u32| {
+            let (peer, key, dates, length) = Default::default();
+            let (of, write) = (Fingerprint::new(ShardId(0), nth), Write::Increment(1));
+            let (asker, deadline) = (Asker { peer, request: RequestId(0) }, Moment::NEVER);
+            let came = ctx.now;
+            writes.queues.push_write(Queued {
+                of,
+                asker,
+                key,
+                write,
+                deadline,
+                dates,
+                came,
+                length,
+            });
+        };
+        assert_eq!([turns(5, come), turns(100, come)], [40, 4]);
     }
 }

@@ -3,22 +3,17 @@
 //! A queue that has waited for a read is thus found again with no search.
 
 use hotshard_format::Fingerprint;
-use hotshard_wire::prefetch::{prefetch, prefetch_whole};
+use hotshard_wire::prefetch::{prefetch, prefetch_each, prefetch_whole};
+
+use crate::context::tokens::QueueId;
 
 /// So many places are kept, however few are used.
 const LEAST_PLACES: usize = 4096;
-/// There are at least this many chains, and this many for each queue, so most have one queue at most.
-const CHAINS: (usize, usize) = (256, 2);
+/// There are at least this many chains, and this many for each queue, so a search for a key without one seldom meets any.
+const CHAINS: (usize, usize) = (256, 8);
 /// Opening a queue starts to load the place that will be taken this many later.
 const AHEAD: usize = 3;
 const NONE: u32 = u32::MAX;
-
-/// Names a key queue for as long as it has work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct QueueId {
-    pub of: Fingerprint,
-    place: u32,
-}
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -42,7 +37,7 @@ pub struct QueueTable<Q> {
 }
 
 impl<Q: Default> QueueTable<Q> {
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.places.len() - self.free.len()
     }
 
@@ -85,6 +80,11 @@ impl<Q: Default> QueueTable<Q> {
     pub fn prefetch(&self, id: QueueId) {
         self.places.get(id.place as usize).into_iter().for_each(prefetch_whole);
         self.chains.get(self.chain_of(id.of)).into_iter().for_each(prefetch);
+    }
+
+    #[inline]
+    pub fn prefetch_searches(&self, keys: impl Iterator<Item = Fingerprint>) {
+        prefetch_each(keys.map(|of| [self.chains.as_ptr().wrapping_add(self.chain_of(of)).cast()]));
     }
 
     /// The key's queue. If it had none, `opened` is told of the new one.
@@ -153,7 +153,7 @@ impl<Q: Default> QueueTable<Q> {
             self.free.retain(|&place| (place as usize) < self.places.len());
             self.free.sort_unstable_by(|one, other| other.cmp(one));
         }
-        if self.chains.len() > 8 * CHAINS.1 * self.len().max(CHAINS.0) {
+        if self.chains.len() > 8 * CHAINS.1 * self.len().max(CHAINS.0 / 4) {
             self.rechain();
         }
     }

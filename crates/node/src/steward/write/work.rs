@@ -7,10 +7,10 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::Write;
 use smallvec::SmallVec;
 
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::owned_record::OwnedRecord;
-use crate::steward::Asker;
+use crate::context::asker::Asker;
+use crate::steward::owned_record::OwnedRecord;
 
 pub type Key = SmallVec<[u8; 32]>;
 

@@ -19,8 +19,8 @@ fn pair() -> [Judge; 2] {
     [0, 1].map(|writer| judge(Ledger::shared(&file.path(), SPACE, 2).unwrap(), writer))
 }
 
-fn value_of(job: Job) -> Vec<u8> {
-    let Job::Write { write: Write::Put { value, .. }, .. } = job else { panic!("not a put") };
+fn value_of(write: Write) -> Vec<u8> {
+    let Write::Put { value, .. } = write else { panic!("not a put") };
     value
 }
 
@@ -187,7 +187,7 @@ fn no_two_increments_have_the_same_id() {
     let ledger = Arc::new(Ledger::shared(&file.path(), SPACE, 2).unwrap());
     let mut judges = [0, 1].map(|writer| Judge::new(ledger.clone(), &workload, 1, writer));
     let id = |nth: usize| match judges[nth % 2].begin(BUDGET).1 {
-        Job::Write { write: Write::IncrementOnce { id, .. }, .. } => id,
+        Write::IncrementOnce { id, .. } => id,
         job => panic!("{job:?}"),
     };
     assert_eq!((0..100).map(id).collect::<std::collections::HashSet<_>>().len(), 100);

@@ -1,6 +1,7 @@
 //! A model node's log, its part in cleaning rounds, and the repair of its tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_format::time::Moment;
@@ -25,7 +26,7 @@ struct Walk {
     found: usize,
     shards: Vec<ShardId>,
     to_move: Vec<usize>,
-    survey: Survey,
+    survey: Option<Survey>,
 }
 
 #[derive(Default)]
@@ -33,6 +34,7 @@ pub struct Steward {
     pub shards: BTreeSet<ShardId>,
     pub counters: Counters,
     pub is_stuck: bool,
+    pub shortest_walk: Duration,
     /// With the number of records in each.
     open: BTreeMap<(MapVersion, SegmentId), u32>,
     /// Those of them that hold missed changes, and how many changes were missed.
@@ -64,7 +66,8 @@ impl Steward {
     pub fn see(&mut self, change: &Change, me: Option<Incarnation>) {
         match change {
             Change::Shard(id, row) if Some(row.placement.steward) == me => {
-                _ = self.shards.insert(*id)
+                let is_new = self.shards.insert(*id);
+                self.unwritten.take_if(|_| is_new);
             }
             Change::Shard(id, _) => _ = self.shards.remove(id),
             Change::Segment(id, Some(row)) if Some(row.state) == me.map(SegmentState::Open) => {
@@ -94,7 +97,7 @@ impl Steward {
         self.put(map, world);
         let (usable, closed): (Vec<_>, Vec<_>) =
             self.open.iter().partition(|((_, id), used)| has_room(*id, **used, map, world));
-        if !closed.is_empty() {
+        if !closed.is_empty() && !world.records.seals_wait {
             let those = |kept| {
                 let listed = closed.iter().filter(|(key, _)| self.kept.contains(key) == kept);
                 listed.map(|((born, id), _)| (*id, *born)).collect::<Vec<_>>()
@@ -103,7 +106,8 @@ impl Steward {
             proposals.extend((!segments.is_empty()).then_some(Proposal::Seal { trim, segments }));
             proposals.push(Proposal::SealPlain { trim, segments: those(false) });
         }
-        let wanted = if map.packed.is_some() { 1 } else { OPEN };
+        let most = if world.records.huge && world.records.loading { 16 * OPEN } else { OPEN };
+        let wanted = if map.packed.is_some() { 1 } else { most + world.records.extra_spares };
         if usable.len() < wanted
             && map.members[&me].applicant.index_budget > 0
             && (beat || !closed.is_empty())
@@ -221,12 +225,14 @@ impl Steward {
             proposals.push(Proposal::Cleaned { round, shards: done.copied().collect() });
         }
         if !walk.to_move.is_empty() || walk.left > 0.0 {
+            let is_late = self.pacer.is_late(walk.left) || !map.globals.space.has_room();
+            let survey = (beat && is_late).then(|| walk.tell_emptied(map, world, proposals));
             self.walk = Some(walk);
-            return None;
+            return survey.flatten();
         }
         self.cleaned.1.extend(&walk.shards);
         proposals.push(Proposal::Cleaned { round, shards: walk.shards });
-        Some(walk.survey)
+        walk.survey
     }
 
     fn relocate(&mut self, walk: &mut Walk, map: &Map, world: &mut World) {
@@ -237,7 +243,11 @@ impl Steward {
         let keys = &mut walk.to_move;
         // A walk that is held up by a record does not run ahead.
         walk.left = walk.left.max((keys.len() as f64 - 1.0) / walk.found.max(1) as f64);
-        walk.left -= self.pacer.speed(walk.left).clamp(least, fastest) * STEP.as_secs_f64();
+        let scale = map.shards.len() as f64 / walk.shards.len() as f64;
+        let moves = scale * bytes / f64::from(map.settings.segment_bytes);
+        let speed =
+            self.pacer.speed(walk.left, moves, std::time::Duration::ZERO).clamp(least, fastest);
+        walk.left -= speed.min(1.0 / self.shortest_walk.as_secs_f64()) * STEP.as_secs_f64();
         let later = (walk.left * walk.found as f64) as usize;
         keys.retain(|key| *key < world.records.homes.len());
         while let Some(&key) = keys[later.min(keys.len())..].last() {
@@ -279,7 +289,30 @@ impl Walk {
             live: live.into_iter().collect(),
             grown: 0,
         };
-        Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey }
+        Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey: Some(survey) }
+    }
+
+    /// The first call also gives the survey, with what is left in the victims.
+    fn tell_emptied(
+        &mut self,
+        map: &Map,
+        world: &World,
+        proposals: &mut Vec<Proposal>,
+    ) -> Option<Survey> {
+        let victims = map.all_segments().filter(|(_, row)| row.state.is_victim());
+        let mut left = BTreeMap::from_iter(victims.map(|(id, _)| (id, 0)));
+        for (id, _) in self.to_move.iter().filter_map(|key| *world.records.homes.get(*key)?) {
+            left.entry(id).and_modify(|bytes| *bytes += world.records.bytes());
+        }
+        let victims = left.extract_if(.., |_, bytes| *bytes == 0).map(|(id, _)| id).collect();
+        proposals.push(Proposal::Emptied {
+            round: self.round,
+            shards: self.shards.clone(),
+            victims,
+        });
+        let mut survey = self.survey.take()?;
+        survey.live.extend(left);
+        Some(survey)
     }
 }
 

@@ -16,6 +16,34 @@ fn expire_fields(names: FieldsBuf, expiry: Expiry) -> Write {
 
 proptest! {
     #[test]
+    fn a_write_of_one_field_does_the_same_without_a_table(
+        stored in proptest::collection::btree_map("[ab]{0,3}", ("[1-9]{1,2}|a{0,600}", 0..5u64), 1..9),
+        (name, value, time) in ("[ab]{0,3}", "1{0,200}", 0..5u64),
+        (action, spare) in (0..4, 0..100usize),
+    ) {
+        let expiry = |time| (time > 2).then_some(UnixMillis(time));
+        let fields = stored.iter().map(|(name, (value, time))| {
+            Field { name: name.as_bytes(), value: value.as_bytes(), expires: expiry(*time) }
+        });
+        let mut hash = FieldsBuf::stored(fields.clone().filter_map(|it| it.expires).min(), 0);
+        hash.extend(fields);
+        let given = Field { name: name.as_bytes(), value: value.as_bytes(), expires: expiry(time) };
+        let write = match action {
+            0 => Write::IncrementField { name: name.into(), by: 5 },
+            1 => Write::IncrementFieldFloat { name: name.into(), by: "0.5".into() },
+            _ => Write::SetFields { fields: [given].into_iter().collect(), replace: action == 2 },
+        };
+        let value = hash.fields().as_bytes();
+        let terms = Terms { room: (value.len() + spare).saturating_sub(3), ..TERMS };
+        let mut state = State::from(Content { kind: Kind::Hash, value, expires: None });
+        let mut twin = state.clone();
+        twin.table().unwrap();
+        prop_assert_eq!(state.apply(write.clone(), terms), twin.apply(write, terms));
+        prop_assert_eq!((state.content(), state.changed), (twin.content(), twin.changed));
+        prop_assert!(action > 1 || !state.changed || matches!(state.value, Some(Value::Bytes(_))));
+    }
+
+    #[test]
     fn a_record_has_the_live_fields_and_says_when_the_first_ends(
         steps in vec((0..5, vec(any::<[u8; 1]>(), 0..120), 0..8u64), 1..20),
     ) {

@@ -25,11 +25,28 @@ pub fn sum(one: Number, other: Number) -> Result<String, Error> {
 
 pub fn parse(text: &[u8]) -> Result<Number, Error> {
     let text = (text.len() < LONGEST).then(|| str::from_utf8(text).ok()).flatten();
-    text.and_then(|text| read(&text.to_ascii_lowercase())).ok_or(Error::NotAFloat)
+    let number = |text| read_plain(text).or_else(|| read(&text.to_ascii_lowercase()));
+    text.and_then(number).ok_or(Error::NotAFloat)
 }
 
 pub fn parse_finite(text: &[u8]) -> Result<Number, Error> {
     Some(parse(text)?).filter(|number| number.is_finite()).ok_or(Error::InfiniteAmount)
+}
+
+/// Reads a decimal with no exponent whose digits fit in a `u128`, as those of nearly all sums do.
+fn read_plain(text: &str) -> Option<Extended> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    (!whole.is_empty() && fraction.len() < FIVES_IN_WORD).then_some(())?;
+    let digits = whole.chars().chain(fraction.chars()).try_fold(0u128, |sum, digit| {
+        sum.checked_mul(10)?.checked_add(digit.to_digit(10)?.into())
+    })?;
+    // The quotient has at least three more bits than are kept, and the last says whether any were left out.
+    let (shift, places) = (digits.leading_zeros(), fraction.len() as u32);
+    let (above, below) = (digits.unbounded_shl(shift), u128::from(5u64.pow(places)));
+    let bits = (above / below) | u128::from(above % below != 0);
+    let number = Extended::from_u128(bits).value.scalbn(-((shift + places) as i32));
+    Some(if text.starts_with('-') { -number } else { number })
 }
 
 fn read(text: &str) -> Option<Extended> {
@@ -93,19 +110,19 @@ fn print(number: Extended) -> String {
     }
     let exponent = number.ilogb() + 1 - Extended::PRECISION as i32;
     let mantissa = number.abs().scalbn(-exponent).to_u128(128).value;
-    let scaled = BigUint::from(mantissa * 10u128.pow(PLACES));
-    let rounded = match u64::try_from(-exponent) {
-        Ok(shift @ 1..) => {
-            let is_tie = scaled.trailing_zeros() == Some(shift - 1);
-            let up = scaled.bit(shift - 1) && (!is_tie || scaled.bit(shift));
-            (scaled >> shift) + u8::from(up)
-        }
-        _ => scaled << exponent,
+    let sign = if number.is_negative() { "-" } else { "" };
+    let Ok(shift @ 1..) = u32::try_from(-exponent) else {
+        return format!("{sign}{}", BigUint::from(mantissa) << exponent);
     };
-    let sign = if number.is_negative() && rounded != BigUint::ZERO { "-" } else { "" };
-    let digits = format!("{rounded:0width$}", width = PLACES as usize + 1);
-    let (whole, fraction) = digits.split_at(digits.len() - PLACES as usize);
-    format!("{sign}{whole}.{fraction}").trim_end_matches('0').trim_end_matches('.').into()
+    let (scaled, one) = (mantissa * 10u128.pow(PLACES), 10u128.pow(PLACES));
+    let (halves, is_tie) = (scaled.unbounded_shr(shift - 1), scaled.trailing_zeros() == shift - 1);
+    let rounded = halves / 2 + u128::from(halves & 1 != 0 && (!is_tie || halves & 2 != 0));
+    let [mut whole, mut fraction] = [itoa::Buffer::new(); 2];
+    // The one that is added keeps the fraction's leading zeros.
+    let fraction = fraction.format((one + rounded % one) as u64)[1..].trim_end_matches('0');
+    let point = if fraction.is_empty() { "" } else { "." };
+    [if rounded == 0 { "" } else { sign }, whole.format((rounded / one) as u64), point, fraction]
+        .concat()
 }
 
 #[cfg(test)]
@@ -166,6 +183,20 @@ mod tests {
         ) {
             let text = format!("{digits}e{exponent}");
             assert_eq!(read(&text).map(Float::to_bits), slowly(&text), "{text}");
+        }
+
+        #[test]
+        fn a_plain_decimal_is_read_as_any_other(text in "-?[0-9]{1,12}(\\.[0-9]{0,26})?|[0-9]{1,38}|-?0\\.0{0,22}[0-9]{0,4}") {
+            assert_eq!(read_plain(&text).map(Float::to_bits), slowly(&text), "{text}");
+        }
+
+        #[test]
+        fn a_double_is_printed_as_rust_rounds_it(mantissa: i64, kept in 0..64, exponent in -150..40) {
+            let double = (mantissa >> kept) as f64 * 2f64.powi(exponent);
+            let rounded = format!("{double:.17}");
+            let expected = rounded.trim_end_matches('0').trim_end_matches('.');
+            let printed = print(read(&format!("{double:.150}")).unwrap());
+            assert_eq!(printed, if expected == "-0" { "0" } else { expected });
         }
 
         /// Halfway between two numbers, and as near to that on either side as its digits allow.

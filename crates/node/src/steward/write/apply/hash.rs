@@ -1,5 +1,6 @@
 //! What the writes to fields do. A hash that they leave empty is removed by their caller.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
@@ -8,9 +9,12 @@ use hotshard_format::record::Kind;
 use hotshard_format::time::{NotBehind, UnixMillis};
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
-use super::table::Table;
+use super::table::{Table, encoded_length};
 use super::value::Value;
 use super::{State, TABLE_WORK, Terms, float, resolve};
+
+/// A field's next value and expiry time.
+type Changed<'a> = (Cow<'a, [u8]>, Option<UnixMillis>);
 
 impl State<'_> {
     /// The key's fields, of which an absent key has none.
@@ -28,6 +32,35 @@ impl State<'_> {
         self.work += TABLE_WORK * table.length();
         let table = Value::Table(Box::new(table));
         (self.value, self.float, self.kind) = (Some(table), None, Kind::Hash);
+    }
+
+    /// Sets one field to what `change` makes of it, if anything, and says whether it did. Most groups have one
+    /// write, so the first makes no table unless it changes an expiry.
+    fn change_field<'v>(
+        &mut self,
+        name: &[u8],
+        terms: Terms,
+        mut change: impl FnMut(Option<Field<'_>>) -> Result<Option<Changed<'v>>, Error>,
+    ) -> Result<bool, Error> {
+        if let (Kind::Hash, Some(Value::Bytes(Cow::Borrowed(stored)))) = (self.kind, &self.value) {
+            // It is a search and a copy, where a table is also encoded again.
+            self.work += TABLE_WORK / 2 * stored.len();
+            let cut = Fields::new(stored).cut(name);
+            // A write that changes nothing makes the table, or else each of many would go through the hash.
+            if let Ok(Some((value, expires))) = change(cut.field)
+                && expires == cut.field.and_then(|old| old.expires)
+                && let all = cut.with(&value)
+                && all.len() <= terms.longest_value()
+            {
+                self.value = Some(Value::Bytes(all.into()));
+                return Ok(true);
+            }
+        }
+        let table = self.table()?;
+        let Some((value, expires)) = change(table.get(name))? else { return Ok(false) };
+        let added =
+            table.set([Field { name, value: &value, expires }], true, terms.longest_value());
+        added.map(|_| true).ok_or(Error::ValueTooLong)
     }
 
     pub(super) fn outline(&mut self, outline: &Outline, out: &mut Outcome) -> Result<(), Error> {
@@ -65,6 +98,13 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         self.work += TABLE_WORK * given.fields().as_bytes().len();
+        let mut all = given.fields().entries();
+        if let (Some(only), None, Some(Value::Bytes(_))) = (all.next(), all.next(), &self.value) {
+            return self.change_field(only.name, terms, |old| {
+                out.number = old.is_none().into();
+                Ok((replace || old.is_none()).then(|| (only.value.into(), only.expires)))
+            });
+        }
         let added = self.table()?.set(given.fields().entries(), replace, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;
         Ok(out.number > 0 || replace && !given.fields().is_empty())
@@ -87,10 +127,11 @@ impl State<'_> {
         terms: Terms,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
-        let table = self.table()?;
-        let (before, expires) = counter(table.get(name))?;
-        out.number = before.checked_add(by).ok_or(Error::Overflow)?;
-        set_one(table, Field { name, value: out.number.to_string().as_bytes(), expires }, terms)
+        self.change_field(name, terms, |old| {
+            let (before, expires) = counter(old)?;
+            out.number = before.checked_add(by).ok_or(Error::Overflow)?;
+            Ok(Some((out.number.to_string().into_bytes().into(), expires)))
+        })
     }
 
     pub(super) fn increment_field_float(
@@ -100,11 +141,13 @@ impl State<'_> {
         terms: Terms,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
-        let (by, table) = (float::parse_finite(by)?, self.table()?);
-        let (text, expires) =
-            table.get(name).map_or((&b"0"[..], None), |it| (it.value, it.expires));
-        let sum = float::sum(float::parse(text).or(Err(Error::FieldNotAFloat))?, by)?;
-        set_one(table, Field { name, value: out.old.insert(sum.into()), expires }, terms)
+        let by = float::parse_finite(by)?;
+        self.change_field(name, terms, |old| {
+            let (text, expires) = old.map_or((&b"0"[..], None), |it| (it.value, it.expires));
+            let sum = float::sum(float::parse(text).or(Err(Error::FieldNotAFloat))?, by)?;
+            out.old = Some(sum.clone().into());
+            Ok(Some((sum.into_bytes().into(), expires)))
+        })
     }
 
     /// A field that is named twice pays both amounts.
@@ -137,9 +180,8 @@ impl State<'_> {
 /// Whether these are a few fields with distinct names and no marks, and so need no table.
 fn can_be_stored(fields: Fields<'_>) -> bool {
     let (mut names, mut length) = (ArrayVec::<&[u8], 32>::new(), 0);
-    let encoded = |part: &[u8]| 1 + part.len().max(1).ilog2() as usize / 7 + part.len();
     let are_distinct = fields.iter().all(|(name, value)| {
-        length += encoded(name) + encoded(value);
+        length += encoded_length(name) + encoded_length(value);
         !names.iter().any(|other| is_same_name(name, other)) && names.try_push(name).is_ok()
     });
     are_distinct && length == fields.as_bytes().len()
@@ -149,8 +191,4 @@ fn can_be_stored(fields: Fields<'_>) -> bool {
 fn counter(field: Option<Field<'_>>) -> Result<(i64, Option<UnixMillis>), Error> {
     let Some(Field { value, expires, .. }) = field else { return Ok((0, None)) };
     Ok((parse_counter(value).ok_or(Error::FieldNotAnInteger)?, expires))
-}
-
-fn set_one(table: &mut Table, field: Field<'_>, terms: Terms) -> Result<bool, Error> {
-    table.set([field], true, terms.longest_value()).map(|_| true).ok_or(Error::ValueTooLong)
 }

@@ -25,8 +25,8 @@ use hotshard_format::write::{
 
 use self::value::Value;
 use crate::context::Context;
+use crate::context::turn::Turn;
 use crate::steward::write::ids::Recent;
-use crate::turn::Turn;
 
 /// Making or copying a table takes about as long as copying this many bytes for each of its own.
 const TABLE_WORK: usize = 8;
@@ -374,6 +374,7 @@ impl<'a> State<'a> {
             Write::Remember(seen) => {
                 self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
             }
+            Write::Restoring { .. } => self.ids.add_receipt(),
             Write::Outline(outline) => self.outline(&outline, out).map(|()| false)?,
         })
     }

@@ -13,7 +13,8 @@ use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES, is_same_name
 use hotshard_format::time::{NotAhead, UnixMillis};
 
 /// Making the index takes about as long as this many searches without it.
-const PLAIN_SEARCHES: u8 = 4;
+const PLAIN_SEARCHES: u8 = 16;
+const SPARE_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub struct Table {
@@ -52,6 +53,11 @@ const REMOVED: Span = Span { start: 0, end: 0 };
 /// What a place holds: a field, and its expiry time.
 type Version = (Span, Option<UnixMillis>);
 
+/// What a name or a value takes together with its length.
+pub fn encoded_length(part: &[u8]) -> usize {
+    1 + part.len().max(1).ilog2() as usize / 7 + part.len()
+}
+
 impl List {
     #[inline]
     fn end(&self) -> usize {
@@ -72,6 +78,19 @@ impl List {
     fn field(&self, place: u32) -> Field<'_> {
         let first = self.within(self.spans[place as usize]).take_first();
         Field { expires: self.expires(place), ..first.expect("a field lies there").0 }
+    }
+
+    /// Searches without an index. Names tend to differ at their ends, so it parses only the fields that have
+    /// this name's last bytes where those would be.
+    fn search(&self, name: &[u8]) -> Option<u32> {
+        let is_named = |place: &u32| self.field(*place).name == name;
+        let Some(last) = name.last_chunk::<2>() else { return self.places().find(is_named) };
+        let (bytes, offset) = (self.log.fields().as_bytes(), encoded_length(name) - last.len());
+        let may_be = |span: &Span| {
+            let at = span.start as usize + offset;
+            bytes.get(at..at + last.len()).is_some_and(|it| it == last) && *span != REMOVED
+        };
+        (0..).zip(&self.spans).filter(|(_, span)| may_be(span)).map(|it| it.0).find(is_named)
     }
 
     #[inline]
@@ -111,7 +130,10 @@ impl Table {
             unmarked += own.as_bytes().len();
         }
         let (count, earliest) = (spans.len(), stored.earliest());
-        let list = List { log: stored.into(), spans, times };
+        // Without spare room, the first field that is set would have all of it copied again.
+        let mut log = FieldsBuf::stored(None, stored.as_bytes().len() * 9 / 8 + SPARE_BYTES);
+        log.push_encoded(None, stored);
+        let list = List { log, spans, times };
         Self { list, count, timed, unmarked, earliest, ..Self::default() }
     }
 
@@ -144,7 +166,7 @@ impl Table {
         let is_named = |place: &u32| is_same_name(list.field(*place).name, name);
         if self.searches < PLAIN_SEARCHES {
             self.searches += 1;
-            return list.places().find(is_named);
+            return list.search(name);
         }
         let index = self.index.get_or_insert_with(|| {
             let hash = |place: &u32| hasher.hash_one(list.field(*place).name);

@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
-use crate::turn::tests::slow_clock;
+use crate::context::turn::tests::slow_clock;
 
 pub(super) const TERMS: Terms = Terms {
     wall: NotAhead(UnixMillis(1)),

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use hotshard_format::ids::MapVersion;
 use hotshard_format::seen::{Horizon, Seen, Until};
 
 /// Only a chunk that [stands in](super::Recent::regain_some) for a lost record's ids has a multiple of this.
@@ -15,10 +16,13 @@ pub struct Gaps {
     /// The newest chunk that was absent. All older ones expire before it.
     absent: Option<u64>,
     ends: BTreeMap<u64, Until>,
+    /// The best [receipt](Seen::receipt).
+    receipt: Option<(MapVersion, u64)>,
 }
 
 impl Gaps {
     pub fn read(&mut self, number: u64, ids: &[Seen]) {
+        self.note_receipts(ids);
         match ids.first() {
             Some(first) => {
                 number.checked_sub(1).into_iter().for_each(|it| self.ends(it, first.until()))
@@ -27,14 +31,24 @@ impl Gaps {
         }
     }
 
+    pub fn note_receipts(&mut self, ids: &[Seen]) {
+        self.receipt = self.receipt.max(ids.iter().filter_map(Seen::as_receipt).max());
+    }
+
+    /// Whether no id that is still missing has charged the key's value. That is so if they were lost together
+    /// with it, or if a restore in this `era` has given all back. `listed` are the ids in its record.
+    #[cold]
+    pub fn are_harmless(&mut self, era: MapVersion, listed: &[Seen]) -> bool {
+        let Some(number) = self.absent else { return false };
+        if self.receipt <= Some((era, number)) {
+            self.note_receipts(listed);
+        }
+        self.receipt > Some((era, number)) || number > 0 && number.is_multiple_of(STAND_IN)
+    }
+
     /// Whether a chunk that is absent may have been lost.
     pub fn may_cover(&self, number: u64) -> bool {
         self.absent >= Some(number)
-    }
-
-    /// Whether the only ids that are missing were lost together with the key's value.
-    pub fn went_with_value(&self) -> bool {
-        self.absent.is_some_and(|number| number > 0 && number.is_multiple_of(STAND_IN))
     }
 
     /// Takes note that none of a chunk's ids outlasts `until`.

@@ -10,8 +10,11 @@ use hotshard_map::Space;
 use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
+use super::restoring::is_restoring;
 use super::search::Search;
-use super::{Histories, Ids, forgetting_time, lost_until, most_in_list, most_recent};
+use super::{
+    Histories, Ids, forgetting_time, lost_until, most_in_list, most_recent, remember_until,
+};
 use crate::context::Context;
 
 /// What writing a chunk and deleting it costs, in ids that are written once more with their record.
@@ -86,10 +89,11 @@ impl<'a> Gate<'a> {
     ) -> Passage {
         let own = || write.steps().iter().flat_map(Write::sought_ids);
         let (count, most) = (own().count(), most_recent(&ctx.map.settings));
+        recent.receipt = None;
         if count == 0 {
             return Passage::Apply;
         }
-        self.is_restoring = matches!(write.steps()[0], Write::Remember(_));
+        self.is_restoring = is_restoring(write);
         let were_lost = recent.chunks().are_lost();
         if were_lost {
             // A record that was damaged since has a later mark.
@@ -108,6 +112,9 @@ impl<'a> Gate<'a> {
         }
         let most = most.max(count + 1);
         let unknown = if were_lost { None } else { self.check_chunks(ctx, own(), recent, ids) };
+        if let Write::Restoring { up_to: Some(last) } = &write.steps()[0] {
+            recent.receipt = self.receipt(ctx, Seen::all_in(last)[0], recent);
+        }
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
         let passage = match unknown {
@@ -119,7 +126,7 @@ impl<'a> Gate<'a> {
             None => Passage::Wait,
         };
         // A repeat needs neither room nor any other chunk.
-        if own().all(|id| recent.find(id).is_some()) {
+        if recent.receipt.is_none() && own().all(|id| recent.find(id).is_some()) {
             return Passage::Apply;
         }
         // A key's first id may need a tombstone.
@@ -131,6 +138,17 @@ impl<'a> Gate<'a> {
             self.is_full = listed + count > most;
         }
         passage
+    }
+
+    /// A restore has all ids up to the `last`, and so all those of the chunks before the place where the key
+    /// took that one. Where an earlier restore has put it says nothing.
+    #[cold]
+    fn receipt(&self, ctx: &Context, last: Seen, recent: &Recent) -> Option<Seen> {
+        let chunks = recent.chunks().numbers();
+        let listed = recent.list().contains(&last).then_some(chunks.end);
+        let chunk = listed.or_else(|| self.history.as_ref()?.chunk_of(last))?;
+        (chunk > chunks.start)
+            .then(|| Seen::receipt(ctx.map.last_forfeit, chunk, remember_until(ctx)))
     }
 
     /// Begins the reads that the writes further back in the queue will need, so that a burst of repeats
@@ -147,7 +165,7 @@ impl<'a> Gate<'a> {
             .flat_map(Write::steps)
             .flat_map(Write::sought_ids)
             .take(most_in_list(&ctx.map.settings));
-        if let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full) {
+        if let Some(history) = self.history.as_mut().filter(|it| it.can_tell() && !self.is_full) {
             sought.for_each(|id| _ = history.check(id, seed, &mut ask));
         } else if let Some(chunks) = self.unloaded.clone()
             && self.search.as_ref().is_none_or(|search| search.is_over())
@@ -182,6 +200,7 @@ impl<'a> Gate<'a> {
             let restored = era.filter(|_| self.has_ids_back(ctx));
             let history = self.history.insert(Box::new(History::new(chunks)));
             history.restored = restored;
+            history.giver = ids.moved.giver_of(ctx, (shard, key), chunks.numbers());
             history.load(|number| ids.ask(shard, key, number, seed));
         }
         let history = self.history.as_mut()?;
@@ -195,8 +214,8 @@ impl<'a> Gate<'a> {
         let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
         let is_lost = history.lost || has_gaps;
         // A filter that has all ids tells new ones from lost ones.
-        let is_uncharged =
-            !is_missed && (!history.is_partial || !history.lost && history.gaps.went_with_value());
+        let is_uncharged = !is_missed && !history.is_partial
+            || !history.lost && history.gaps.are_harmless(ctx.map.last_forfeit, recent.list());
         obstacle(is_lost && !self.passes_loss(ctx, is_uncharged), is_open)
     }
 
@@ -213,7 +232,8 @@ impl<'a> Gate<'a> {
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
         let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
-        let is_uncharged = !search.lost && search.gaps.went_with_value();
+        let is_uncharged =
+            !search.lost && search.gaps.are_harmless(ctx.map.last_forfeit, recent.list());
         obstacle(is_lost && !is_open && !self.passes_loss(ctx, is_uncharged), is_open)
     }
 
@@ -225,7 +245,7 @@ impl<'a> Gate<'a> {
 
     /// Whether a ledger makes up for the ids that went with the last accepted loss.
     fn has_ids_back(&self, ctx: &Context) -> bool {
-        self.is_restoring || ctx.map.feed.restored.iter().any(|keys| keys.has(self.key))
+        self.is_restoring || ctx.map.feed.has_restored(self.key)
     }
 
     /// Whether the key may have another chunk.
@@ -251,6 +271,7 @@ impl<'a> Gate<'a> {
         let spills = is_due && ctx.map.globals.space.has_room() && self.has_room(ids);
         if spills && self.history.is_none() && recent.chunks().numbers().is_empty() {
             self.history.insert(Box::new(History::new(recent.chunks()))).used = ctx.now;
+            ids.moved.begin_anew(self.key);
         }
         let Some(mut history) = self.history else {
             if let Some(search) = self.search.filter(|search| !(is_drained && search.is_over())) {
@@ -258,7 +279,10 @@ impl<'a> Gate<'a> {
             }
             return;
         };
-        if spills && history.is_loaded() && !history.is_spilling() {
+        if let Some(giver) = &mut history.giver {
+            ids.moved.ask((self.shard, self.key), giver);
+        }
+        if spills && history.can_tell() && !history.is_spilling() {
             ids.ask(self.shard, self.key, history.spill(list), settings.seed);
         }
         history.awaited |= self.is_full;
@@ -307,8 +331,8 @@ mod tests {
     use hotshard_format::seen::IdUse;
     use hotshard_format::write::{Outcome, WriteId};
 
+    use super::super::Done;
     use super::super::gaps::STAND_IN;
-    use super::super::{Done, remember_until};
     use super::*;
     use crate::Config;
 

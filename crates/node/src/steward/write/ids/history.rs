@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::filter::{BYTES_FOR_ID, Filter};
 use super::gaps::Gaps;
+use super::giver::Giver;
 use super::recent::Recent;
 
 /// The most chunks of one key that are being read.
@@ -56,6 +57,7 @@ pub struct History {
     ids: u32,
     until: Until,
     filter: Filter,
+    pub giver: Option<Box<Giver>>,
     /// The chunks that are not in the filter and have not been asked for, and how many are not in it.
     unasked: Range<u64>,
     unread: usize,
@@ -93,6 +95,7 @@ impl History {
             ids: 0,
             until: chunks.until(),
             filter: Filter::new(chunks.ids() as usize),
+            giver: None,
             unasked: numbers,
             unread,
             reading: FxHashMap::default(),
@@ -112,7 +115,8 @@ impl History {
     pub fn bytes(&self) -> u64 {
         let spilled = self.spill.as_ref().map_or(0, |spill| size_of_val(&spill.ids[..]));
         let chunks = self.chunks.capacity() * size_of::<Chunk>();
-        (size_of::<Self>() + self.filter.bytes() + chunks + spilled) as u64
+        let giver = self.giver.as_ref().map_or(0, |giver| giver.bytes());
+        (size_of::<Self>() + self.filter.bytes() + giver + chunks + spilled) as u64
     }
 
     #[inline]
@@ -130,6 +134,22 @@ impl History {
     #[inline]
     pub fn is_loaded(&self) -> bool {
         self.unread == 0
+    }
+
+    /// Whether it can find out that an id is new.
+    #[inline]
+    pub fn can_tell(&self) -> bool {
+        self.is_loaded() || self.giver.is_some()
+    }
+
+    /// Whether it has at least so many ids, and knows of none that is lost.
+    pub fn is_whole_with(&self, ids: usize) -> bool {
+        self.is_loaded() && self.gone.is_empty() && self.ids as usize >= ids
+    }
+
+    /// The chunks that may hold the id with this hash.
+    pub fn candidates(&mut self, hash: u64) -> Vec<u64> {
+        self.filter.candidates(hash, self.numbers()).collect()
     }
 
     pub fn is_spilling(&self) -> bool {
@@ -152,10 +172,10 @@ impl History {
     pub fn update(&mut self, recent: &mut Recent, closed: BatchNumber, at: (Horizon, u64)) -> bool {
         let (horizon, seed) = at;
         self.expire(horizon);
-        if !self.is_loaded() {
+        if !self.can_tell() {
             return false;
         }
-        if self.filter.entries() > self.ids as usize / 8 * 9 + 64 {
+        if self.is_loaded() && self.filter.entries() > self.ids as usize / 8 * 9 + 64 {
             self.filter.purge_some(&self.numbers());
         }
         let is_safe = |spill: &mut Spill| {
@@ -165,11 +185,22 @@ impl History {
         let spill = self.spill.take_if(is_safe);
         if let Some(Spill { ids, .. }) = &spill {
             recent.drop_through(ids.last().expect("a spill has ids"));
+            if self.is_partial {
+                self.gaps.note_receipts(ids);
+            }
             self.chunks.push_back(UNREAD);
-            self.add(self.numbers().end - 1, ids, seed);
+            let live = self.numbers();
+            self.add(live.end - 1, ids, seed);
+            if let Some(giver) = &mut self.giver {
+                ids.iter()
+                    .for_each(|it| giver.since.insert(it.id().short(seed), live.end - 1, &live));
+            }
         }
         if spill.is_some() || !recent.chunks().numbers().is_empty() {
-            recent.set_chunks(Chunks::new(self.numbers(), self.ids, self.until));
+            let most =
+                || recent.chunks().ids() + spill.as_ref().map_or(0, |it| it.ids.len() as u32);
+            let ids = if self.is_loaded() { self.ids } else { most() };
+            recent.set_chunks(Chunks::new(self.numbers(), ids, self.until));
         }
         spill.is_some()
     }
@@ -186,8 +217,7 @@ impl History {
         while self.reading.len() < READS
             && let Some(number) = self.unasked.next()
         {
-            self.reading.insert(number, FxHashSet::default());
-            ask(number);
+            self.reading.entry(number).or_insert_with(|| (ask(number), FxHashSet::default()).1);
         }
     }
 
@@ -201,12 +231,20 @@ impl History {
     /// Says what the chunks know of an id, or else asks for those that may hold it.
     #[inline]
     pub fn check(&mut self, id: IdDigest, seed: u64, mut ask: impl FnMut(u64)) -> Verdict {
-        if !self.is_loaded() && upheld(Rule::LoadChunks) {
+        if !self.can_tell() && upheld(Rule::LoadChunks) {
             return Verdict::Open;
         }
         let mut verdict = Verdict::New;
-        let live = self.numbers();
-        for number in self.filter.candidates(id.short(seed), live) {
+        let (hash, live) = (id.short(seed), self.numbers());
+        // These reads must not wait for the load's.
+        let (told, own, most_reads) = match &mut self.giver {
+            None => (Vec::new(), Some(self.filter.candidates(hash, live)), READS),
+            Some(giver) => match giver.candidates(hash, live) {
+                Some(told) => (told, None, 2 * READS),
+                None => return Verdict::Open,
+            },
+        };
+        for number in own.into_iter().flatten().chain(told) {
             match self.found.get(&(id, number)) {
                 Some(Some(seen)) => return Verdict::Seen(*seen),
                 Some(None) => {
@@ -217,12 +255,17 @@ impl History {
                 }
                 None => verdict = Verdict::Open,
             }
-            if self.reading.len() < READS || self.reading.contains_key(&number) {
+            if self.reading.len() < most_reads || self.reading.contains_key(&number) {
                 let begin = || (ask(number), FxHashSet::default()).1;
                 self.reading.entry(number).or_insert_with(begin).insert(id);
             }
         }
         verdict
+    }
+
+    /// The chunk in which a [check](Self::check) has found just this entry.
+    pub fn chunk_of(&self, seen: Seen) -> Option<u64> {
+        self.found.iter().filter(|it| *it.1 == Some(seen)).map(|((_, number), _)| *number).max()
     }
 
     /// Forgets what reads have shown, once no write waits for it.
@@ -231,6 +274,7 @@ impl History {
         if !self.found.is_empty() {
             self.found = FxHashMap::default();
         }
+        self.giver.iter_mut().for_each(|giver| giver.forget_answers());
     }
 
     /// Begins to write these ids as the next chunk, and returns its number.
@@ -284,6 +328,9 @@ impl History {
                 // The record must go on naming it, or the next steward would not miss its ids.
                 self.chunks[(number - self.first) as usize].until = self.until;
             }
+        }
+        if is_missing || self.is_loaded() {
+            self.giver = None;
         }
         if !sought.is_empty() {
             self.found.extend(sought.iter().map(|&id| ((id, number), None)));

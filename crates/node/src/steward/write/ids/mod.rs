@@ -9,9 +9,11 @@ mod clock;
 mod filter;
 mod gaps;
 mod gate;
+mod giver;
 mod history;
 mod ration;
 mod recent;
+mod restoring;
 mod search;
 
 use std::time::Duration;
@@ -26,10 +28,12 @@ use rustc_hash::FxHashMap;
 
 pub use self::clock::{forgetting_time, lost_until, remember_until};
 pub use self::gate::{Gate, Passage};
+pub use self::giver::Moved;
 use self::history::History;
 pub use self::history::Need;
 use self::ration::Ration;
 pub use self::recent::Recent;
+pub use self::restoring::unless_it_foils_a_restore;
 use self::search::Search;
 use crate::context::Context;
 use crate::pace::Every;
@@ -87,6 +91,7 @@ pub struct Ids {
     /// When all the ids that this life has met may be forgotten.
     latest: Until,
     ration: Ration,
+    pub moved: Moved,
     /// Chores that have yet to join their key queues.
     pub chores: Vec<(Fingerprint, Chore)>,
     /// A key queue that waited for a chunk can go on.
@@ -244,7 +249,7 @@ impl Histories {
             Done::Failed => return,
         }
         history.load(|number| ids.ask(shard, chore.owner(), number, seed));
-        ids.progressed |= history.is_loaded() && std::mem::take(&mut history.awaited);
+        ids.progressed |= history.can_tell() && std::mem::take(&mut history.awaited);
         self.put(chore.owner(), history, ids);
     }
 

@@ -24,6 +24,8 @@ pub struct Recent {
     /// The number of ids that this group has added, and of those that it has met again.
     pub added: usize,
     pub repeats: usize,
+    /// What the gate has made out for the present write, which is the last of a restore.
+    pub(super) receipt: Option<Seen>,
     searches: usize,
     /// The ids that were found in chunks, and after many searches all the others too.
     table: FxHashMap<IdDigest, Seen>,
@@ -66,6 +68,11 @@ impl Recent {
     /// Adds an id unless it is known, and says whether it did.
     pub fn restore(&mut self, seen: Seen) -> bool {
         self.find(seen.id()).is_none().then(|| self.push(seen)).is_some()
+    }
+
+    /// Says whether there was one to add.
+    pub fn add_receipt(&mut self) -> bool {
+        self.receipt.take().map(|receipt| self.push(receipt)).is_some()
     }
 
     /// The ids and the mark of the next record that has a value.

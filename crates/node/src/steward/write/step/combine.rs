@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 use super::{Known, Pause, WriteStep, longest_entry, terms};
 use crate::channel::pool::Unreadable;
-use crate::cutoff::Dates;
-use crate::large_replies::{LARGE_REPLY, large_bytes};
+use crate::clocks::cutoff::Dates;
+use crate::context::large_replies::{LARGE_REPLY, large_bytes};
 use crate::steward::log::changes::{Change, Reply};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
@@ -76,7 +76,7 @@ impl WriteStep<'_> {
         let all = known.clone();
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         if own.is_none() && all.clone().any(|(_, slot, _)| slot.is_awaited()) {
-            return Err(Pause::TurnAway(Unreadable::ForNow));
+            return Err(Pause::TurnAway(self.ctx.why_awaited(self.shard.id)));
         }
         let (mut state, place) = match own {
             Some((position, slot, Some(mut record))) => {
@@ -136,6 +136,10 @@ impl WriteStep<'_> {
         if let Some(at) = own.and_then(|(.., record)| End::of(record?)).filter(|_| is_alone) {
             self.timers.cancel(at, self.id.of);
         }
+        let (counters, added) = (&mut self.ctx.counters, state.ids.added as u64);
+        let seconds = added.saturating_mul(self.ctx.config.remember_ids_for.as_secs());
+        counters.ids_taken += added;
+        counters.id_seconds = counters.id_seconds.saturating_add(seconds);
         // Ids stay in a record until it is next written, which a crowded pool cannot wait for.
         if state.ids.added > 0 && self.ctx.map.globals.space == Space::Crowded {
             let at = End::Ids(state.ids.newest_until());
@@ -167,6 +171,7 @@ impl WriteStep<'_> {
     fn apply_queued(&mut self, group: &mut Group<'_>) -> (Replies, Dates) {
         let space = self.ctx.map.globals.space;
         let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
+        replies.reserve(self.queue.writes().len().min(self.most_replies() / MOST_REPLY));
         let (key, may_store) = (group.key, space.has_room() && group.has_place);
         let may_begin = |next: &&Queued| {
             &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
@@ -248,10 +253,12 @@ impl WriteStep<'_> {
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
         let terms = terms(self.ctx, key, until);
-        match self.ctx.map.globals.space {
-            Space::Crowded => state.apply_unless_it_grows(write, terms),
-            _ => state.apply(write, terms),
-        }
+        ids::unless_it_foils_a_restore(self.ctx, (key, state), write, |state, write| {
+            match self.ctx.map.globals.space {
+                Space::Crowded => state.apply_unless_it_grows(write, terms),
+                _ => state.apply(write, terms),
+            }
+        })
     }
 
     fn count(&mut self, state: &State<'_>, requests: usize) {

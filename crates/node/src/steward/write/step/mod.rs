@@ -12,13 +12,14 @@ use hotshard_format::slot::Slot;
 use hotshard_map::Settings;
 
 use crate::channel::pool::{BULKY, Unreadable};
+use crate::clocks::cutoff::Dates;
 use crate::context::Context;
-use crate::cutoff::Dates;
-use crate::owned_record::OwnedRecord;
-use crate::purpose::Reader;
-use crate::steward::Waiter;
+use crate::context::asker::Waiter;
+use crate::context::purpose::Reader;
+use crate::context::tokens::QueueId;
 use crate::steward::log::Log;
 use crate::steward::log::changes::{Change, Reply};
+use crate::steward::owned_record::OwnedRecord;
 use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::index::Candidates;
@@ -29,7 +30,6 @@ use crate::steward::write::change::Logger;
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
 use crate::steward::write::outlook::Outlook;
-use crate::steward::write::queue_table::QueueId;
 use crate::steward::write::work::{Fresh, Queued, Readings, Task};
 
 /// Why a key queue cannot go on now.
@@ -119,7 +119,7 @@ impl WriteStep<'_> {
         if task == Task::Write {
             self.queue.lacks_pass(stored).map(Pause::Heavy).map_or(Ok(()), Err)?;
         }
-        if task == Task::Write && !reads_only && self.write_blind(&found)? {
+        if task == Task::Write && !reads_only && self.write_blind()? {
             return Ok(());
         }
         self.read_records(&found, readings)?;
@@ -145,15 +145,12 @@ impl WriteStep<'_> {
     fn find_in_pool(&mut self, task: Task) -> Result<Candidates, Pause> {
         let (tag, mut waiter) = (self.id.of.tag(), Waiter::KeyQueue);
         if let Some(only) = lone_blind_write(self.queue).filter(|_| task == Task::Write) {
-            match self.shard.index.find_at_home(tag) {
-                Some(found) if found.is_empty() => {}
-                Some(found) => {
-                    if blind::place(self.ctx, self.shard, (tag, &only.key), &found).is_some() {
-                        return Ok(found);
-                    }
-                }
-                None if self.shard.needs_all_buckets => {}
-                None => waiter = Waiter::BlindWrite,
+            let index = &self.shard.index;
+            if let Some(found) = index.find_sure(tag, blind::suffices(self.ctx, &only.key)) {
+                return Ok(found);
+            }
+            if index.lacks_home(tag) && !self.shard.needs_all_buckets {
+                waiter = Waiter::BlindWrite;
             }
         }
         self.shard.fetch_buckets(self.ctx, self.id.of, waiter)?;
@@ -162,9 +159,9 @@ impl WriteStep<'_> {
 
     /// Logs the queue's only write with no read if it can, and says whether it did.
     #[inline]
-    fn write_blind(&mut self, found: &Candidates) -> Result<bool, Pause> {
+    fn write_blind(&mut self) -> Result<bool, Pause> {
         let (only, tag) = (lone_blind_write(self.queue), self.id.of.tag());
-        let place = only.and_then(|it| blind::place(self.ctx, self.shard, (tag, &it.key), found));
+        let place = only.and_then(|it| blind::place(self.ctx, self.shard, tag, &it.key));
         let Some(place) = place else { return Ok(false) };
         self.wait_for_window()?;
         let queued = self.queue.pop_write().expect("it was there a moment ago");

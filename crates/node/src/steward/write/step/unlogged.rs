@@ -11,7 +11,7 @@ use hotshard_map::Proposal;
 
 use super::{Known, Pause, WriteStep, terms};
 use crate::channel::pool::Unreadable;
-use crate::large_replies::large_bytes;
+use crate::context::large_replies::large_bytes;
 use crate::steward::write::apply::State;
 
 impl WriteStep<'_> {

@@ -9,8 +9,8 @@ use zerocopy::IntoBytes;
 
 use super::{Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
-use crate::owned_record::OwnedRecord;
 use crate::steward::log::changes::Change;
+use crate::steward::owned_record::OwnedRecord;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;

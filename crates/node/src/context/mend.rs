@@ -1,0 +1,62 @@
+//! Writing good bytes over a replica that has failed a check.
+
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::ServerId;
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::context::purpose::Purpose;
+
+impl Context {
+    /// Where `at` lies on this server, while that memory is certain to be the segment's.
+    ///
+    /// An extent is used again only when every member has confirmed a map without it and has no
+    /// earlier write under way, and every evicted node is fenced and has lost its connections. So a
+    /// read that comes back while this holds saw the segment, and a write that leaves hits it.
+    pub fn replica_offset(&self, server: ServerId, at: Address) -> Option<u64> {
+        let row = self.map.log_segment(at.segment).filter(|row| row.born == at.born)?;
+        let replica = row.replicas.iter().find(|replica| replica.server == server)?;
+        (!self.pool.fenced).then_some(replica.offset + u64::from(at.offset))
+    }
+
+    /// Replaces a damaged record or batch with the `good` bytes, which have passed their check at
+    /// that address. Nobody waits for it: if the write is lost, the next reader mends it.
+    pub fn mend(&mut self, server: ServerId, at: Address, good: &[u8]) {
+        let Some(offset) = self.replica_offset(server, at) else { return };
+        self.counters.damaged_records += 1;
+        tracing::warn!(%server, segment = %at.segment, at.offset, "mending a damaged replica");
+        let _ = self.pool.send(server, &[Verb::Write { offset, bytes: good }], Purpose::Nothing);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{MapVersion, SegmentId};
+    use hotshard_map::{Change, Extent, Segment, SegmentState};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_mend_goes_only_to_memory_that_the_segment_still_has() {
+        let at = Address { segment: SegmentId(0), born: MapVersion(9), offset: 8 };
+        let row = |born, server| {
+            let replicas = [Extent { server: ServerId(server), offset: 0 }].into_iter().collect();
+            Some(Segment { born: MapVersion(born), replicas, state: SegmentState::Sealed })
+        };
+        let cases = [
+            (row(9, 1), false, 1),
+            (None, false, 0),
+            (row(12, 1), false, 0),
+            (row(9, 2), false, 0),
+            (row(9, 1), true, 0),
+        ];
+        for (row, is_fenced, mends) in cases {
+            let mut ctx = Context::new(Config::for_tests());
+            ctx.map.change(Change::Segment(at.segment, row));
+            ctx.pool.fenced = is_fenced;
+            ctx.mend(ServerId(1), at, &[7; 8]);
+            assert_eq!(ctx.counters.damaged_records, mends);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What the node's parts send along with a verb, and get back with its result.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrayvec::ArrayVec;
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ServerId, ShardId};
+use hotshard_format::layout::Layout;
+use hotshard_format::slot::Slot;
+use hotshard_format::table::Cell;
+
+use super::asker::Waiter;
+
+/// Takes the result of one read, which is empty if the link broke.
+#[derive(Clone, Debug, Default)]
+pub struct Reply(Arc<OnceLock<Vec<u8>>>);
+
+impl Reply {
+    pub fn get(&self) -> Option<&[u8]> {
+        self.0.get().map(Vec::as_slice)
+    }
+
+    pub fn set(self, result: Option<&[u8]>) {
+        self.0.get_or_init(|| result.unwrap_or_default().to_vec());
+    }
+}
+
+/// Names a key queue for as long as it has work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct QueueId {
+    pub of: Fingerprint,
+    pub place: u32,
+}
+
+/// A read of buckets for the index: a page if `page`, else those of the fingerprint's tag.
+#[derive(Debug)]
+pub struct Fetch {
+    pub of: Fingerprint,
+    pub epoch: Epoch,
+    pub page: Option<u32>,
+    pub waiter: Waiter,
+    /// Set while the second table is read.
+    pub first: Option<Box<Opinion>>,
+    /// The number of the proof that it waits for.
+    pub proof: Option<u64>,
+}
+
+/// What the primary table held.
+#[derive(Debug)]
+pub struct Opinion {
+    pub server: ServerId,
+    pub bytes: Vec<u8>,
+    /// A bit for each of the buckets that was in memory, and so may have had changes on their way.
+    pub were_here: u64,
+}
+
+/// A run on its way to one table after the other.
+#[derive(Debug)]
+pub struct FreshRun {
+    pub shard: ShardId,
+    pub born: MapVersion,
+    pub pages: Range<u32>,
+    /// The cells for those pages.
+    pub unused: Arc<[u8]>,
+    /// The servers whose tables have it.
+    pub done: ArrayVec<ServerId, 2>,
+}
+
+/// One change of one slot in one table.
+#[derive(Clone, Copy, Debug)]
+pub struct Swap {
+    pub of: Fingerprint,
+    pub batch: BatchNumber,
+    /// Which of the batch's changes it is.
+    pub nth: u32,
+    pub server: ServerId,
+    /// The birth of the tables.
+    pub born: MapVersion,
+    pub position: u32,
+    pub old: Cell,
+    /// How many bytes of a cell the table has.
+    pub width: u8,
+    pub new: Slot,
+    /// The change is not published before the table has it, or is out of use.
+    pub awaited: bool,
+}
+
+/// What a [`Swap`] has that its bundle and its change do not say, apart from the cell that it expects.
+#[derive(Clone, Copy, Debug)]
+pub struct Brief {
+    pub born: MapVersion,
+    pub nth: u32,
+    pub width: u8,
+    pub awaited: bool,
+}
+
+/// The swaps that one server has been sent for one batch.
+#[derive(Debug)]
+pub struct Bundle {
+    pub batch: BatchNumber,
+    pub swaps: Box<[(Brief, Cell)]>,
+}
+
+/// One slot of one table that must reach `new`.
+#[derive(Clone, Copy, Debug)]
+pub struct Advance {
+    pub shard: ShardId,
+    pub server: ServerId,
+    pub position: u32,
+    /// What the cell was last seen to hold. At first it is taken to be unused.
+    pub seen: Cell,
+    pub is_seen: bool,
+    pub new: Slot,
+    /// How the table stored its slots when the swap left.
+    pub layout: Layout,
+    /// It was not stale, so this is a replay.
+    pub is_current: bool,
+    /// It only makes sure that no correction brings back what `seen` was.
+    pub ruins: bool,
+}

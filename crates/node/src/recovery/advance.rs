@@ -1,0 +1,151 @@
+//! Raising slots of tables whose present content is not known. A slot only moves to a higher
+//! version, so changes may come in any order, any number of times, and among late swaps.
+
+use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::layout::{Layout, padded};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::{CELL_BYTES, Cell};
+use hotshard_map::{Extent, Tables};
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::context::purpose::Purpose;
+use crate::context::tokens::Advance;
+
+/// The most swaps that may be unanswered.
+const IN_FLIGHT: usize = 4096;
+/// No correction makes a slot of it, and it cannot pass for unwritten memory.
+const RUINED: Cell = [0xFF; CELL_BYTES];
+
+#[derive(Default)]
+pub struct Advancing {
+    todo: Vec<Advance>,
+    unanswered: usize,
+    /// The shard of each damaged cell that was found since the last poll.
+    damaged: Vec<ShardId>,
+}
+
+impl Advancing {
+    pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
+        self.todo.push(Advance::new(shard, server, position, new));
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.todo.is_empty() && self.unanswered == 0
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.todo.len() > IN_FLIGHT
+    }
+
+    /// Sends what can be sent. A change for which `table` finds no table is dropped.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        table: impl Fn(&Advance, &Tables) -> Option<Extent>,
+        purpose: impl Fn(Advance) -> Purpose,
+    ) {
+        self.damaged.drain(..).for_each(|shard| ctx.note_damaged_slots(shard, 1));
+        self.todo.retain(|&advance| {
+            if self.unanswered >= IN_FLIGHT {
+                return true;
+            }
+            let Some(table) = table(&advance, &ctx.shard(advance.shard).tables) else {
+                return false;
+            };
+            let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
+            let Advance { position, new, seen, is_seen, ruins, .. } = advance;
+            let layout = ctx.map.layout(advance.shard);
+            let seen = if is_seen { seen } else { layout.cell(position, Slot::UNUSED) };
+            let advance = Advance { layout, is_current, seen, ..advance };
+            let new = if ruins { RUINED } else { layout.cell(position, new) };
+            let offset = table.offset + layout.shape().offset(position);
+            let swap =
+                Verb::Swap { offset, expected: layout.bytes(&seen), new: layout.bytes(&new) };
+            let sent = ctx.pool.send(advance.server, &[swap], purpose(advance));
+            self.unanswered += usize::from(sent);
+            !sent
+        });
+    }
+
+    /// Takes in what a swap found, or nothing if its link broke.
+    pub fn swapped(&mut self, advance: Advance, found: Option<&[u8]>) {
+        self.unanswered -= 1;
+        let Some(found) = found.map(padded) else {
+            return self.todo.push(advance);
+        };
+        if found == advance.seen {
+            return;
+        }
+        let Advance { layout, position, .. } = advance;
+        let sound = layout.sound(position, &found);
+        let slot = sound.or_else(|| layout.legible(position, &found));
+        let is_damaged = slot.is_none() || sound.is_none() && layout.checks.is_some();
+        self.damaged.extend(is_damaged.then_some(advance.shard));
+        // A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
+        // failing its check until the steward mends it from the other table.
+        let ruins = slot.is_none()
+            && found != Cell::default()
+            && layout.bytes(&found) != layout.bytes(&RUINED);
+        if ruins || slot.is_some_and(|slot| advance.replaces(slot, sound.is_some())) {
+            self.todo.push(Advance { seen: found, is_seen: true, ruins, ..advance });
+        }
+    }
+}
+
+impl Advance {
+    pub fn new(shard: ShardId, server: ServerId, position: u32, new: Slot) -> Self {
+        let layout = Layout { buckets: 0, checks: None };
+        let (seen, is_seen, is_current, ruins) = Default::default();
+        Self { shard, server, position, seen, is_seen, new, layout, is_current, ruins }
+    }
+
+    fn replaces(&self, found: Slot, is_sound: bool) -> bool {
+        let shape = self.layout.shape();
+        let has_it =
+            is_sound && !shape.is_after(self.new, found) && !shape.is_after(found, self.new);
+        // Only a successor's change can be newer than a tail, and that has a check.
+        let is_outdone =
+            !shape.is_after(found, self.new) || shape.is_former && self.is_current && !is_sound;
+        !has_it && (is_outdone || !upheld(Rule::ForwardOnly))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::steward::with_tables;
+
+    #[test]
+    fn damage_neither_keeps_an_older_slot_nor_costs_a_newer_one() {
+        let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
+        let (new, later) = (first.after(first), first.after(first.after(first)));
+        let layout = with_tables([]).map.layout(ShardId(0));
+        // Whether the next swap ruins the cell, if there is one.
+        let follows = |found: Cell| {
+            let mut slots = Advancing { unanswered: 1, ..Advancing::default() };
+            slots.push(ShardId(0), ServerId(0), 0, new);
+            let advance =
+                Advance { layout, seen: layout.cell(0, Slot::UNUSED), ..slots.todo.remove(0) };
+            slots.swapped(advance, Some(&found));
+            slots.todo.first().map(|next| next.ruins)
+        };
+        let flipped = |slot, bits: &[usize]| {
+            let mut cell = layout.cell(0, slot);
+            bits.iter().for_each(|bit| cell[bit / 8] ^= 1 << (bit % 8));
+            follows(cell)
+        };
+        assert_eq!(
+            [Cell::default(), RUINED].map(follows),
+            [None; 2],
+            "either may have been a newer slot"
+        );
+        assert_eq!([first, new, later].map(|slot| flipped(slot, &[])), [Some(false), None, None]);
+        for bit in 1..8 * CELL_BYTES {
+            let once = [first, new, later].map(|slot| flipped(slot, &[bit]));
+            assert_eq!(once, [Some(false), Some(false), None], "bit {bit}");
+            assert_eq!(flipped(first, &[0, bit]), Some(true), "bits 0 and {bit}");
+        }
+    }
+}
