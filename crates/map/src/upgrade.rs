@@ -11,10 +11,11 @@ pub enum Rules {
     #[default]
     UpToV0_3,
     V0_4,
+    V0_5,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::V0_4;
+    pub const LATEST: Self = Self::V0_5;
 }
 
 impl Map {

@@ -6,7 +6,7 @@
 //! - **To add a field** to the state, the map or a row, add it. The compiler then points at the
 //!   conversion in [`released`], which must give it the value that a replay of the old log gives it.
 //!   If a type has no frozen twin there yet, make one first.
-//! - **To change what a step does**, keep the old way while `map.before(Rules::V0_4)`. What must happen
+//! - **To change what a step does**, keep the old way while `map.before(Rules::V0_5)`. What must happen
 //!   once to an older cluster goes into [`State::adopt`], or for the pool's bytes [`State::upgrade`].
 //! - **Commands never change.** [`Step`], `Proposal` and the enums in them only gain variants at the
 //!   end. The structs in them, such as `Settings`, `Applicant`, `Placement` and `Tail`, gain no field.
@@ -57,8 +57,9 @@ impl State {
 
     /// Happens once to each cluster. A new one has no rows yet.
     pub(super) fn adopt(&mut self, rules: Rules) {
-        if self.map.before(rules) {
-            self.map.globals.rules = rules;
+        let old = self.map.globals.rules;
+        self.map.globals.rules = rules.max(old);
+        if old < Rules::V0_4 && rules >= Rules::V0_4 {
             self.deal_sides();
             self.map.globals.floor = self.map.globals.settled.max(self.map.globals.floor);
             self.turned_owned.clear();
