@@ -32,6 +32,6 @@ pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 5;
+pub const STATE_FORMAT: u16 = 6;
 /// The oldest version that is read.
 pub const OLDEST_STATE_FORMAT: u16 = 2;

@@ -1,7 +1,7 @@
 //! An upgraded coordinator replays an earlier release's log, and must reach that release's state.
 //!
 //! The release of the state format in a fixture's name wrote it, in runs of the simulator and of the
-//! model in `cluster/`. Format 4 also has random steps, some of them around the upgrade to 0.3.0.
+//! model in `cluster/`. Formats 4 and 5 also have random steps, some of them around an upgrade.
 
 use hotshard_control::{Command, State};
 
@@ -21,6 +21,11 @@ fn logs_of_release_0_2_add_up_to_the_same_states() {
 #[test]
 fn logs_of_release_0_3_add_up_to_the_same_states() {
     replay(include_bytes!("fixtures/logs-4"));
+}
+
+#[test]
+fn logs_of_release_0_4_add_up_to_the_same_states() {
+    replay(include_bytes!("fixtures/logs-5"));
 }
 
 fn replay(fixture: &[u8]) {

@@ -29,7 +29,7 @@ pub use slot::Fingerprint;
 /// The version of the slot, record and batch formats. The map records it.
 ///
 /// Each format reads those before it. Their tables are converted shard by shard.
-pub const POOL_FORMAT: u16 = 4;
+pub const POOL_FORMAT: u16 = 5;
 
 /// The longest key.
 pub const MAX_KEY: usize = 4 << 10;

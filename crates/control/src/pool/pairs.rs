@@ -209,7 +209,7 @@ impl Pool {
     pub fn take_tables(&mut self, map: &Map, bytes: u64, haunts: &Haunts) -> Option<[Extent; 2]> {
         self.draws += 1;
         let mut order = self.by_table_share(map);
-        if !map.before(Rules::V0_4) && order.len() >= SERVERS_FOR_HAUNTS {
+        if !map.before(Rules::V0_5) && order.len() >= SERVERS_FOR_HAUNTS {
             let most = self.most_share(map, order[0], bytes);
             order.sort_by_key(|id| {
                 Reverse(haunts.0.get(id).filter(|_| self.table_share(map, *id, 0) < most))

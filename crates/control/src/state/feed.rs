@@ -146,6 +146,9 @@ impl State {
     }
 
     pub(super) fn await_restore(&mut self) {
+        if self.map.before(hotshard_map::Rules::V0_5) {
+            return;
+        }
         let followed = Vec::from_iter(self.map.feed.prefixes().cloned());
         self.edit_unrestored(|all| all.extend(followed));
     }

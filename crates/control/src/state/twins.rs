@@ -5,7 +5,7 @@
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Extent, Map, Mark, Segment, SegmentState, Twin};
+use hotshard_map::{Change, Extent, Map, Mark, Rules, Segment, SegmentState, Twin};
 
 use super::{Homes, Kind, State};
 use crate::pool::{Content, usable};
@@ -63,7 +63,7 @@ impl State {
     /// A barrier hurries every member. A block on a server that is down needs none of its own, since it waits
     /// for the one that the server's return raises.
     fn retire_replaced(&mut self, extent: Extent) {
-        if self.map.servers[&extent.server].up {
+        if self.map.servers[&extent.server].up || self.map.before(Rules::V0_5) {
             self.retire_block(extent);
         } else {
             self.pool.retire(extent, Content::Segment, self.next_version(), &self.map);

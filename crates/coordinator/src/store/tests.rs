@@ -115,7 +115,7 @@ fn another_format_is_refused() {
 /// No coordinator is run on it, since one would claim whatever listens at its servers' addresses.
 #[tokio::test]
 async fn a_folder_of_each_release_opens() {
-    for name in ["folder-1.2", "folder-1.3", "folder-1.4"] {
+    for name in ["folder-1.2", "folder-1.3", "folder-1.4", "folder-1.5"] {
         open_fixture(name).await;
     }
 }

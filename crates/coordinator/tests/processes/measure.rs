@@ -120,7 +120,7 @@ fn fixture() {
     group.process(0).signal(Signal::TERM);
     assert!(group.process(0).exit().success());
     let folder =
-        std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/folder-1.5"));
+        std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/folder-1.6"));
     fs::remove_dir_all(folder).ok();
     copy_folder(&group.folder(0), folder);
     let mut log = redb::Database::open(folder.join("log.redb")).unwrap();

@@ -3,13 +3,14 @@
 //! Each scenario runs against the binary of each release, which `packaging/old-release` builds once:
 //! `cargo test --test operations upgrade -- --ignored`. Only `old_tables` knows the bytes of a table.
 
+mod ledger;
 mod old_tables;
 mod release;
 mod scenarios;
 mod stored;
 mod traffic;
 
-/// Makes a module with a test of each scenario for one release.
+/// Makes a module with a test of each scenario for one release. `@former` adds those of tables without checks.
 macro_rules! suite {
     ($name:ident, $release:ident, $($more:ident::$scenario:ident),*) => {
         suite!(@all $name, $release,
@@ -24,7 +25,12 @@ macro_rules! suite {
             scenarios::old_servers_that_are_labelled_can_lose_a_rack,
             scenarios::keys_still_expire,
             scenarios::the_old_release_refuses_upgraded_folders_and_harms_none,
-            scenarios::a_dump_loads_whole,
+            scenarios::a_dump_loads_whole
+            $(, $more::$scenario)*
+        );
+    };
+    (@former $name:ident, $release:ident, $($more:ident::$scenario:ident),*) => {
+        suite!($name, $release,
             old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
             old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
             old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table,
@@ -51,13 +57,13 @@ macro_rules! suite {
 }
 
 suite!(
-    from_0_1,
+    @former from_0_1,
     V0_1,
     old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
     old_tables::one_replica_of_a_log_without_footers_is_not_believed
 );
 suite!(
-    from_0_2,
+    @former from_0_2,
     V0_2,
     scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
     old_tables::a_flipped_bit_that_leads_to_an_older_record_costs_no_key,
@@ -65,10 +71,16 @@ suite!(
     old_tables::one_replica_of_a_log_without_footers_is_not_believed
 );
 suite!(
-    from_0_3,
+    @former from_0_3,
     V0_3,
     old_tables::a_slot_that_looks_emptied_in_a_cleaned_pool_is_kept_for_the_operator,
     old_tables::a_whole_table_of_disputed_slots_costs_no_value,
     old_tables::disputed_values_are_saved_from_both_tables,
     old_tables::tables_that_would_fill_the_pool_wait_for_room
+);
+suite!(
+    from_0_4,
+    V0_4,
+    ledger::its_folder_goes_on_and_restores_budgets_and_ids,
+    ledger::its_folder_restores_a_new_cluster
 );

@@ -18,20 +18,21 @@ pub enum Release {
     V0_1,
     V0_2,
     V0_3,
+    V0_4,
 }
 
 impl Release {
     pub fn binary(self) -> &'static Path {
-        static BUILT: [OnceLock<PathBuf>; 3] = [const { OnceLock::new() }; 3];
+        static BUILT: [OnceLock<PathBuf>; 4] = [const { OnceLock::new() }; 4];
         BUILT[self as usize].get_or_init(|| {
             let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/old-release");
-            let version = ["0.1.0", "0.2.0", "0.3.0"][self as usize];
+            let version = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"][self as usize];
             succeeds(Command::new(script).arg(version)).trim_end().into()
         })
     }
 
     pub fn pool_format(self) -> u16 {
-        [1, 2, 3][self as usize]
+        [1, 2, 3, 4][self as usize]
     }
 
     pub fn has_ids_and_hashes(self) -> bool {

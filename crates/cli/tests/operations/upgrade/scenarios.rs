@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use hotshard_cluster::{Role, Signal};
-use hotshard_format::POOL_FORMAT;
+use hotshard_format::former::FIRST_WITH_CHECKS;
 use redis::Commands;
 use serde_json::Value;
 
@@ -192,7 +192,7 @@ pub fn kills_in_the_middle_of_the_upgrade_lose_nothing(release: Release) {
         kill(&mut local, processes.clone());
         restart(&mut local, processes);
     }
-    let has_work = release.pool_format() < POOL_FORMAT;
+    let has_work = release.pool_format() < FIRST_WITH_CHECKS;
     assert_eq!(left_at_kills[0] > 0, has_work, "shards left at each kill: {left_at_kills:?}");
     local.wait_serving();
     traffic.stop(&mut stored);
@@ -301,7 +301,7 @@ pub fn the_old_release_refuses_upgraded_folders_and_harms_none(release: Release)
     // All are stopped, so that no coordinator could refill another's harmed folder.
     kill(&mut local, coordinators());
     for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.5");
+        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.6");
     }
     restart(&mut local, coordinators());
     local.wait_serving();

@@ -4,8 +4,8 @@
 //! by which the running pool is laid out. `tests/replay.rs` holds every change to that.
 //!
 //! - **To add a field** to the state, the map or a row, add it. The compiler then points at the
-//!   conversion in [`released`], which must give it the value that a replay of the old log gives it.
-//!   If a type has no frozen twin there yet, make one first.
+//!   conversions in [`released`] and [`v0_4`], which must give it the value that a replay of the old log
+//!   gives it. If a type has no frozen twin there yet, make one first.
 //! - **To change what a step does**, keep the old way while `map.before(Rules::V0_5)`. What must happen
 //!   once to an older cluster goes into [`State::adopt`], or for the pool's bytes [`State::upgrade`].
 //! - **Commands never change.** [`Step`], `Proposal` and the enums in them only gain variants at the
@@ -15,6 +15,7 @@
 mod released;
 #[cfg(test)]
 mod tests;
+mod v0_4;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::former::FIRST_WITH_CHECKS;
@@ -38,6 +39,9 @@ impl State {
 
     /// Reads a snapshot of this release or an older one.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        if let Some(old) = bytes.strip_prefix(&v0_4::HEADER) {
+            return v0_4::decode(old);
+        }
         bytes.strip_prefix(&HEADER).map_or_else(|| released::decode(bytes), postcard::from_bytes)
     }
 
@@ -133,11 +137,15 @@ impl State {
             shards.for_each(|id| self.set_mark(Mark::Unchecked(id), pool_format == 3));
             let unrecovered =
                 self.map.recoveries.iter().filter(|(_, row)| !row.done).map(|(id, _)| id);
-            let has_no_footers = self.before_format(3) && pool_format >= FIRST_WITH_CHECKS;
-            for id in Vec::from_iter(self.map.members.keys().chain(unrecovered).copied()) {
-                self.set_mark(Mark::Footerless(id), has_no_footers);
+            let converts = pool_format >= FIRST_WITH_CHECKS;
+            if converts && self.before_format(3) {
+                for id in Vec::from_iter(self.map.members.keys().chain(unrecovered).copied()) {
+                    self.set_mark(Mark::Footerless(id), true);
+                }
             }
-            self.set_mark(Mark::Uncleaned, pool_format >= FIRST_WITH_CHECKS && self.is_uncleaned());
+            if converts && !self.map.before(Rules::V0_5) {
+                self.set_mark(Mark::Uncleaned, self.is_uncleaned());
+            }
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }
     }
