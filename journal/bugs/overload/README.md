@@ -4,6 +4,7 @@ These bugs are about what waits and what is refused when there is too much work.
 
 | Entry | Date | Subject |
 |---|---|---|
+| [auctions-late-in-a-repair](auctions-late-in-a-repair.md) | 2027-01-09 | Auctions just miss 10 ms during a repair (open). |
 | [bursts-shrank-the-quota](bursts-shrank-the-quota.md) | 2027-01-09 | A steward that kept up passed for behind, so its own callers' writes were refused after a stall. |
 | [callers-stall-their-node](callers-stall-their-node.md) | 2027-01-07 | A burst of large reads, or one slow caller, got a bidder's own node evicted. |
 | [costly-writes-evict-stewards](costly-writes-evict-stewards.md) | 2027-01-07 | One client's costly writes got every steward evicted in turn. |
@@ -11,6 +12,7 @@ These bugs are about what waits and what is refused when there is too much work.
 | [expiry-starves-lookups](expiry-starves-lookups.md) | 2027-01-07 | Large values that expire together starve lookups. |
 | [kill-at-peak](kill-at-peak.md) | 2027-01-09 | A kill at the peak rate set off moves, a shortage and shedding, which got many updates refused. |
 | [large-reads-hold-up-small](large-reads-hold-up-small.md) | 2027-01-07 | Large reads held up small ones. |
+| [late-on-crowded-cores](late-on-crowded-cores.md) | 2027-01-09 | Limits of a few milliseconds are missed on crowded cores (open). |
 | [long-batches-shut-short-ones-out](long-batches-shut-short-ones-out.md) | 2027-01-07 | A few clients with long batches made every short read fail. |
 | [overload-marks-servers-down](overload-marks-servers-down.md) | 2027-01-07 | An overload or a dump got healthy servers marked down. |
 | [overloaded-processors-evict](overloaded-processors-evict.md) | 2027-01-07 | An overload of the processors gets healthy nodes evicted (open). |

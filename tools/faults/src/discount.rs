@@ -114,20 +114,33 @@ pub struct Misses {
     pub late: Vec<String>,
     /// The host's pauses account for these.
     pub excused: Vec<String>,
+    /// The pauses do not account for these, but the scenario names an open bug for each.
+    pub expected: Vec<String>,
 }
 
 impl Misses {
     /// `discounted` is `None` if the host's pauses have left nothing to measure.
-    pub fn judge(&mut self, name: &str, limit: Limit, value: Option<f64>, discounted: Option<f64>) {
-        let Some(miss) = limit.complaint(name, value) else { return };
-        match discounted {
-            _ if value.is_none() || discounted == value => self.late.push(miss),
-            None => self.excused.push(format!("{miss}; the host's pauses left nothing to judge")),
-            Some(rest) => {
-                let holds = limit.complaint(name, discounted).is_none();
-                let list = if holds { &mut self.excused } else { &mut self.late };
-                list.push(format!("{miss}; it is {rest} without the host's pauses"));
-            }
+    pub fn judge(
+        &mut self,
+        name: &str,
+        limit: Limit,
+        [value, discounted]: [Option<f64>; 2],
+        known_issue: Option<&str>,
+    ) {
+        let Some(mut miss) = limit.complaint(name, value) else { return };
+        if value.is_none() {
+            return self.late.push(miss);
+        }
+        let Some(rest) = discounted else {
+            return self.excused.push(format!("{miss}; the host's pauses left nothing to judge"));
+        };
+        if discounted != value {
+            miss = format!("{miss}; it is {rest} without the host's pauses");
+        }
+        match (limit.complaint(name, discounted), known_issue) {
+            (None, _) => self.excused.push(miss),
+            (Some(_), Some(page)) => self.expected.push(format!("{miss}; see {page}")),
+            (Some(_), None) => self.late.push(miss),
         }
     }
 }
@@ -179,7 +192,7 @@ mod tests {
     fn a_miss_is_excused_only_if_it_is_none_without_the_pauses() {
         let late_and_excused = |value, discounted| {
             let mut misses = Misses::default();
-            misses.judge("ms", Limit { min: None, max: Some(20.0) }, value, discounted);
+            misses.judge("ms", Limit { min: None, max: Some(20.0) }, [value, discounted], None);
             (misses.late.len(), misses.excused.len())
         };
         assert_eq!(late_and_excused(Some(20.0), None), (0, 0));
@@ -188,6 +201,19 @@ mod tests {
         assert_eq!(late_and_excused(None, None), (1, 0));
         assert_eq!(late_and_excused(Some(30.0), Some(20.0)), (0, 1));
         assert_eq!(late_and_excused(Some(30.0), None), (0, 1));
+    }
+
+    #[test]
+    fn a_known_issue_covers_only_a_measured_miss_that_no_pause_accounts_for() {
+        let late_excused_expected = |values| {
+            let mut misses = Misses::default();
+            misses.judge("ms", Limit { min: None, max: Some(20.0) }, values, Some("bug.md"));
+            [misses.late, misses.excused, misses.expected].map(|list| list.len())
+        };
+        assert_eq!(late_excused_expected([Some(20.0); 2]), [0, 0, 0]);
+        assert_eq!(late_excused_expected([None; 2]), [1, 0, 0]);
+        assert_eq!(late_excused_expected([Some(30.0), Some(20.0)]), [0, 1, 0]);
+        assert_eq!(late_excused_expected([Some(30.0), Some(21.0)]), [0, 0, 1]);
     }
 
     #[test]

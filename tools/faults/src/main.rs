@@ -73,6 +73,9 @@ struct RunArgs {
     /// Passes a run whose missed timing limits hold without the host's pauses.
     #[arg(long, conflicts_with = "ignore_timing")]
     excuse_pauses: bool,
+    /// Passes over a missed limit that the scenario marks as a known issue.
+    #[arg(long, conflicts_with = "ignore_timing")]
+    expect_known_issues: bool,
     #[arg(long)]
     json: bool,
 }
@@ -143,7 +146,11 @@ fn run(args: &RunArgs) -> Result<bool> {
         }
         summaries.push(summary);
     }
-    let is_in_time = |it: &Summary| it.timely && (args.excuse_pauses || !it.needs_excuse());
+    let is_in_time = |it: &Summary| {
+        it.timely
+            && (args.excuse_pauses || !it.needs_excuse())
+            && (args.expect_known_issues || !it.shows_known_issue())
+    };
     let pass = summaries.iter().all(|it| it.correct && (args.ignore_timing || is_in_time(it)));
     if args.json {
         println!("{:#}", json!({ "pass": pass, "scenarios": summaries }));

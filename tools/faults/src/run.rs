@@ -73,7 +73,7 @@ impl Run {
             run.failures.push(format!("{error:#}"));
             Log::default()
         });
-        run.judge(&log, &scenario.require, &scenario.timing);
+        run.judge(&log, &scenario.require, &scenario.timing, &scenario.known_issues);
         if !run.passed() {
             log.history.save(File::create(folder.path().join("history"))?)?;
             run.folder = Some(folder.keep());
@@ -103,12 +103,13 @@ impl Run {
             &log,
             &BTreeMap::new(),
             &TIMING.map(|(it, _)| (it.into(), Limit::default())).into(),
+            &BTreeMap::new(),
         );
         (run, log)
     }
 
     pub fn passed(&self) -> bool {
-        self.failures.is_empty() && self.timing.late.is_empty()
+        self.failures.is_empty() && self.timing.late.is_empty() && self.timing.expected.is_empty()
     }
 
     pub fn discounted(&self, name: &str) -> Option<f64> {
@@ -206,6 +207,7 @@ impl Run {
         log: &Log,
         require: &BTreeMap<String, Limit>,
         timing: &BTreeMap<String, Limit>,
+        known_issues: &BTreeMap<String, String>,
     ) {
         let report = check(&log.history, self.wall_step);
         for figures in self.discounted.iter_mut().chain([&mut self.figures]) {
@@ -221,7 +223,8 @@ impl Run {
             self.failures.extend(limit.complaint(name, self.figures.get(name)));
         }
         for (name, limit) in limits(&TIMING, timing) {
-            self.timing.judge(name, limit, self.figures.get(name), self.discounted(name));
+            let values = [self.figures.get(name), self.discounted(name)];
+            self.timing.judge(name, limit, values, known_issues.get(name).map(String::as_str));
         }
     }
 }

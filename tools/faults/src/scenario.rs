@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::num::NonZeroUsize;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hotshard_cluster::Role;
 use include_dir::{Dir, include_dir};
 use serde::Deserialize;
@@ -36,6 +36,9 @@ pub struct Scenario {
     /// Limits on the median of a figure over all runs. They count as timing.
     #[serde(default)]
     pub median: BTreeMap<String, Limit>,
+    /// Those of the `timing` limits that an open bug breaks at times, each with the bug's page in the repository.
+    #[serde(default)]
+    pub known_issues: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -190,7 +193,40 @@ impl Scenario {
     }
 
     fn parse(name: &str, text: &str) -> Result<Self> {
-        let scenario = toml::from_str(text).with_context(|| format!("bad scenario {name:?}"))?;
+        let scenario: Self =
+            toml::from_str(text).with_context(|| format!("bad scenario {name:?}"))?;
+        for figure in scenario.known_issues.keys() {
+            ensure!(
+                scenario.timing.contains_key(figure),
+                "bad scenario {name:?}: {figure} has a known issue, but no limit under `timing`"
+            );
+        }
         Ok(Self { name: name.to_owned(), ..scenario })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+
+    #[test]
+    fn every_known_issue_has_its_page() {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        for scenario in Scenario::built_in().unwrap() {
+            for page in scenario.known_issues.values() {
+                assert!(root.join(page).is_file(), "{} names {page}", scenario.name);
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_limit_on_time_can_have_a_known_issue() {
+        let parses = |table| {
+            let text = "about = ''\nsteps = []\nknown_issues.unknown = 'bug.md'";
+            Scenario::parse("", &format!("{text}\n{table}.unknown.max = 0")).is_ok()
+        };
+        assert_eq!(["timing", "require", "median"].map(parses), [true, false, false]);
     }
 }

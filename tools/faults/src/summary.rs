@@ -23,7 +23,7 @@ pub struct Summary {
     pub name: String,
     /// No run had a failure.
     pub correct: bool,
-    /// No run and no median missed a timing limit.
+    /// No run and no median missed a timing limit, but for misses that are excused or expected.
     pub timely: bool,
     pub medians: Misses,
     /// The figures that the scenario sets limits on.
@@ -60,9 +60,8 @@ impl Summary {
         let mut medians = Misses::default();
         for (name, limit) in &scenario.median {
             let discounted = Spread::of(runs.iter().map(|run| run.discounted(name)));
-            let [median, discounted] =
-                [figures.get(name).copied(), discounted].map(|it| Some(it?.median));
-            medians.judge(&format!("the median of {name}"), *limit, median, discounted);
+            let values = [figures.get(name).copied(), discounted].map(|it| Some(it?.median));
+            medians.judge(&format!("the median of {name}"), *limit, values, None);
         }
         Self {
             name: scenario.name.clone(),
@@ -76,8 +75,15 @@ impl Summary {
 
     /// Whether a limit holds only without the host's pauses.
     pub fn needs_excuse(&self) -> bool {
-        let mut misses = self.runs.iter().map(|run| &run.timing).chain([&self.medians]);
-        misses.any(|it| !it.excused.is_empty())
+        self.misses().any(|it| !it.excused.is_empty())
+    }
+
+    pub fn shows_known_issue(&self) -> bool {
+        self.misses().any(|it| !it.expected.is_empty())
+    }
+
+    fn misses(&self) -> impl Iterator<Item = &Misses> {
+        self.runs.iter().map(|run| &run.timing).chain([&self.medians])
     }
 }
 
@@ -86,6 +92,7 @@ impl fmt::Display for Summary {
         let verdict = match (self.correct, self.timely) {
             (false, _) => "FAILED",
             (true, false) => "correct, but LATE",
+            (true, true) if self.shows_known_issue() => "correct, but late by a KNOWN ISSUE",
             (true, true) if self.needs_excuse() => "correct, and late only by the HOST",
             (true, true) => "passed",
         };
@@ -116,6 +123,7 @@ impl fmt::Display for Run {
 impl fmt::Display for Misses {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.late.iter().try_for_each(|miss| writeln!(f, "  late: {miss}"))?;
+        self.expected.iter().try_for_each(|miss| writeln!(f, "  known issue: {miss}"))?;
         self.excused.iter().try_for_each(|miss| writeln!(f, "  excused: {miss}"))
     }
 }

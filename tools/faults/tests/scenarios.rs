@@ -108,6 +108,21 @@ fn no_pause_excuses_any_other_miss() {
 }
 
 #[test]
+fn a_known_issue_passes_only_if_that_is_asked_for_and_covers_no_other_limit() {
+    const EXPECT: &[&str] = &["--expect-known-issues", "--excuse-pauses"];
+    const MARKED: &str = "timing.operations.max = 1\nknown_issues.operations = 'bug.md'";
+    for (flags, other, passes) in [
+        (EXPECT, "timing.longest_request_ms = {}", true),
+        (EXCUSE, "", false),
+        (EXPECT, "timing.keys.max = 1", false),
+        (EXPECT, "require.operations.max = 1", false),
+    ] {
+        let (passed, report) = run_with_pauses(flags, &format!("{MARKED}\n{other}"));
+        assert!(passed == passes && report.contains("known issue: operations is "), "{report}");
+    }
+}
+
+#[test]
 fn every_built_in_scenario_parses() {
     let output = Command::new(RUNNER).arg("list").output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
