@@ -173,16 +173,30 @@ fn leave(process: &Process, store: &Store, coordinators: &[String]) -> Result<()
     }
     tracing::info!("handing over the shards; a second signal stops at once");
     let drain = |node| hand_over(&process.admin(coordinators), &Request::DrainNode(node));
+    let free_life = || {
+        let status = store.status();
+        (status.trouble == Some(Trouble::Leaving)).then_some(status.incarnation)
+    };
+    let hand_over = || store.status().incarnation.map_or(Err(anyhow!("it is no member")), drain);
+    persist(free_life, hand_over, || store.wait_left(QUICK_LEAVE))
+}
+
+/// Repeats `hand_over` until the node `has_left`, or an attempt has ended through all of which it was free to stop.
+///
+/// `free_life` gives the node's life unless it holds a last index. The coordinators speak only of one life, and a
+/// refusal that was due to a last index says nothing once that has moved. The node logs why it stays.
+fn persist<Life: PartialEq>(
+    free_life: impl Fn() -> Option<Life>,
+    hand_over: impl Fn() -> Result<()>,
+    has_left: impl Fn() -> bool,
+) -> Result<()> {
     loop {
-        let life = store.status().incarnation;
-        let handed_over = life.map_or(Err(anyhow!("it is no member")), drain);
+        let (before, handed_over, after) = (free_life(), hand_over(), free_life());
         // The map can show the node as gone before the node has heard of it.
-        if store.wait_left(QUICK_LEAVE) {
+        if has_left() {
             return Ok(());
         }
-        // The coordinators speak only of one life, and indexes outlast that. The node logs why it stays.
-        let status = store.status();
-        if status.incarnation == life && status.trouble != Some(Trouble::LastIndex) {
+        if before.is_some() && before == after && after == free_life() {
             return handed_over;
         }
     }
@@ -230,5 +244,28 @@ fn measure_redis(stats: &Stats, samples: &mut Samples) {
         ("sent_bytes", "Bytes written to clients", stats.bytes_out),
     ] {
         samples.counter(format!("redis_{name}"), help, total);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Whether a node whose drains are all refused is there to leave in its third wait. Each entry
+    /// of `free_lives` holds until a wait.
+    fn stays_to_the_end(free_lives: [Option<u8>; 3]) -> bool {
+        let waits = Cell::new(0);
+        let has_left = || waits.replace(waits.get() + 1) == 2;
+        persist(|| free_lives[waits.get()], || Err(anyhow!("refused")), has_left).is_ok()
+    }
+
+    #[test]
+    fn a_refusal_from_before_the_last_index_moved_does_not_end_the_hand_over() {
+        assert!(stays_to_the_end([None, None, Some(1)]));
+        assert!(stays_to_the_end([Some(1), None, Some(1)]));
+        assert!(stays_to_the_end([Some(1), Some(2), Some(3)]));
+        assert!(!stays_to_the_end([None, Some(1), Some(1)]));
     }
 }
