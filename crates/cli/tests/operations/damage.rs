@@ -246,3 +246,20 @@ fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
     assert_eq!(redis.get("one"), Ok("has one good replica".to_owned()));
     assert_eq!(redis.incr("none", 1), Ok(1));
 }
+
+/// A record with ids has no proof in its slot.
+#[test]
+fn a_mend_undoes_no_put_over_a_damaged_budget() {
+    let local = two_servers();
+    let mut redis = local.redis(0);
+    let () = redis.set("budget", 987_654_322).unwrap();
+    redis::cmd("HS.SPEND").arg(("budget", 1, "auction")).exec(&mut redis).unwrap();
+    assert!((0..2).all(|server| damage(&local, server, "987654321")));
+    assert_eq!(redis.set::<_, _, ()>("budget", 5).unwrap_err().code(), Some("DATALOSS"));
+    for offset in memchr::memmem::find_iter(&read_region(&local, 0), "?87654321") {
+        run(&local, 0, &[Verb::Write { offset: offset as u64, bytes: b"9" }]);
+    }
+    eventually("a put finds the record", || redis.set::<_, _, ()>("budget", 7).is_ok());
+    assert_eq!([0, 1].map(|node| local.redis(node).get("budget")), [Ok(7), Ok(7)]);
+    assert_eq!((redis.del("budget"), redis.get("budget")), (Ok(1), Ok(None::<String>)));
+}

@@ -10,7 +10,7 @@ use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 use smallvec::SmallVec;
 
-use super::{Known, Pause, WriteStep, longest_entry, terms};
+use super::{Known, Pause, WriteStep, is_nameless, longest_entry, terms};
 use crate::channel::pool::Unreadable;
 use crate::clocks::cutoff::Dates;
 use crate::context::large_replies::{LARGE_REPLY, large_bytes};
@@ -31,6 +31,8 @@ struct Group<'a> {
     has_place: bool,
     /// The key's record may be one whose replicas are both gone.
     lost: bool,
+    /// Nothing shows whether such a record's slot is the key's, so not even a put has a slot to go to.
+    lacks_slot: bool,
 }
 
 impl WriteStep<'_> {
@@ -97,6 +99,8 @@ impl WriteStep<'_> {
         state.take_notes(self.ctx, &key);
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
+        let lacks_slot =
+            lost && place.is_none_or(|it| it.1.is_empty()) && all.clone().any(is_nameless);
         let lost_ids = own.is_none().then(|| self.lost_ids(all)).flatten();
         if let Some(loss) = lost_ids {
             state.ids.lose(self.ctx, loss);
@@ -109,7 +113,7 @@ impl WriteStep<'_> {
         let (gate, changed) =
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed;
-        let mut group = Group { key: &key, state, gate, has_place, lost };
+        let mut group = Group { key: &key, state, gate, has_place, lost, lacks_slot };
         let queued = self.queue.writes().len();
         let (replies, dates) = self.apply_queued(&mut group);
         let Group { mut state, gate, .. } = group;
@@ -236,7 +240,7 @@ impl WriteStep<'_> {
     #[inline]
     fn apply(
         &self,
-        Group { key, state, lost, .. }: &mut Group<'_>,
+        Group { key, state, lost, lacks_slot, .. }: &mut Group<'_>,
         write: Write,
     ) -> Result<Outcome, Error> {
         if self.ctx.map.globals.space == Space::Full && write.stores() {
@@ -247,7 +251,7 @@ impl WriteStep<'_> {
                 return Err(Error::OutOfMemory);
             }
         }
-        if *lost && !state.changed && !is_blind(&write) {
+        if *lacks_slot || *lost && !state.changed && !is_blind(&write) {
             return Err(Error::DataLoss);
         }
         let has_id = write.steps().iter().any(|step| step.id().is_some());

@@ -47,6 +47,12 @@ pub enum Pause {
 /// A slot of the key queue's tag: its position, its content, and its record unless that is lost.
 type Known<'a> = (u32, Slot, Option<Record<'a>>);
 
+/// Whether only a record that cannot be read says whose the slot is. Taking it could make another key absent. Taking
+/// a second slot would give the key two values once the record is mended, and none that a delete could remove.
+fn is_nameless((_, slot, record): Known<'_>) -> bool {
+    record.is_none() && !slot.is_lost() && slot.proof().is_none()
+}
+
 /// One step of one key queue.
 pub struct WriteStep<'a> {
     pub ctx: &'a mut Context,

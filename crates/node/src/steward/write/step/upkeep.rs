@@ -7,7 +7,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
-use super::{Known, Pause, WriteStep, longest_entry};
+use super::{Known, Pause, WriteStep, is_nameless, longest_entry};
 use crate::channel::pool::Unreadable;
 use crate::steward::log::changes::Change;
 use crate::steward::owned_record::OwnedRecord;
@@ -159,6 +159,7 @@ impl WriteStep<'_> {
         let chore = self.queue.chore();
         let any_lost = known.clone().any(|(.., record)| record.is_none());
         let any_awaited = known.clone().any(|(_, slot, _)| slot.is_awaited());
+        let any_nameless = known.clone().any(is_nameless);
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         if own.is_none() && any_awaited {
@@ -172,6 +173,10 @@ impl WriteStep<'_> {
             self.end_chore(Done::Read { seen: ids.or((!any_lost).then_some(&[])), after_loss });
             return Ok(());
         };
+        if own.is_none() && any_nameless {
+            self.end_chore(Done::Written(None));
+            return Ok(());
+        }
         let (key, ids) = (chore.key.clone(), ids.to_vec());
         let place = own
             .map(|(position, slot, _)| (position, slot))
