@@ -173,7 +173,14 @@ impl Links {
         match dial {
             // The right host answered, so its other addresses would only hide the reason.
             Some(dial) if matches!(error, LinkError::Handshake(_)) => self.give_up(&dial, &error),
-            Some(dial) => self.try_next_address(*dial, &error),
+            Some(dial) => {
+                if matches!(&error, LinkError::Io(it) if it.kind() == io::ErrorKind::ConnectionRefused)
+                    && dial.untried.is_empty()
+                {
+                    node.refused(dial.id);
+                }
+                self.try_next_address(*dial, &error);
+            }
             None => self.ended.extend(id),
         }
     }

@@ -188,4 +188,6 @@ pub(crate) enum Step {
     Restored(hotshard_format::feed::Selection, MapVersion),
     /// No key waits for a restore any more.
     ForgoRestore,
+    /// This evicted life will offer no index any more.
+    NodeGone(Incarnation),
 }

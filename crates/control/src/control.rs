@@ -13,6 +13,7 @@ use crate::leader::group::Group;
 use crate::leader::{Leader, View};
 use crate::leases::Leases;
 use crate::planner::Moves;
+use crate::roll::Roll;
 use crate::uptime::Second;
 use crate::{
     Command, Config, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub state: State,
     pub leases: Leases,
+    pub roll: Roll,
     pub group: Group,
     pub moves: Moves,
     pub second: Second,
@@ -70,6 +72,8 @@ impl Control {
         let clock = Clock::new(now.moment);
         let mut leases = Leases::new(seed, now.moment);
         leases.follow(&state.map, clock.at(now.moment));
+        let mut roll = Roll::default();
+        roll.follow(&state.map, now.moment);
         let (group, moves, ages, stock) = Default::default();
         let second = Second::new(&state.map, now.moment);
         let shared = Shared {
@@ -77,6 +81,7 @@ impl Control {
             config,
             state,
             leases,
+            roll,
             group,
             moves,
             second,
@@ -103,7 +108,7 @@ impl Control {
     /// Applies the next committed entry.
     pub fn apply(&mut self, command: Command, now: Now) {
         self.next_pass = Moment::default();
-        let Shared { state, leases, moves, stock, clock, .. } = &mut self.shared;
+        let Shared { state, leases, roll, moves, stock, clock, .. } = &mut self.shared;
         let awake = clock.advance(now.moment);
         let tag = command.tag;
         let (delta, moved) = state.apply_and_list_moves(command);
@@ -115,6 +120,7 @@ impl Control {
         moves.note(&moved, now.moment, leases.caught_up);
         if delta.changes.iter().any(|change| matches!(change, Change::Member(..))) {
             leases.follow(&state.map, awake);
+            roll.follow(&state.map, now.moment);
         }
         self.feed.record(&delta, &state.map, self.leader.is_some(), now.moment);
     }
@@ -124,6 +130,7 @@ impl Control {
         self.next_pass = Moment::default();
         let awake = self.shared.clock.advance(now.moment);
         self.shared.leases.follow(&state.map, awake);
+        self.shared.roll.follow(&state.map, now.moment);
         self.shared.state = state;
         self.feed.forget_history();
         if self.leader.take().is_some() {
@@ -192,8 +199,12 @@ impl Control {
     }
 
     fn renew(&mut self, link: LinkId, renewal: &Renewal, now: Now) {
-        let Shared { state, leases, clock, .. } = &mut self.shared;
+        let Shared { state, leases, roll, clock, .. } = &mut self.shared;
         self.feed.renewed(link, renewal);
+        if let Some(id) = renewal.member.filter(|_| renewal.cluster == state.map.settings.cluster) {
+            let sent_after = (renewal.echo - Moment::default()).min(now.moment - leases.started);
+            roll.renewed(id, link, leases.started + sent_after, now.moment);
+        }
         let granted = self.feed.follows(link, &state.map)
             && leases.renew(link, renewal, &state.map, (now.moment, clock.at(now.moment)));
         let grant = self.grant(granted.then_some(renewal.sent), now);
@@ -215,6 +226,12 @@ impl Control {
 
     pub fn closed(&mut self, link: LinkId) {
         self.feed.closed(link);
+    }
+
+    /// Says that the node has closed a link, or has been silent on it for [`LINK_SILENCE`](crate::LINK_SILENCE).
+    pub fn ended(&mut self, link: LinkId, now: Now) {
+        self.shared.roll.closed(link, now.moment);
+        self.closed(link);
     }
 
     /// A message from another coordinator. It may be lost, late or repeated.

@@ -224,4 +224,6 @@ pub enum Refusal {
     OpenWrites(u64),
     #[error("{} shards have tables of an earlier release that differ, and the values in doubt are not saved", .0.len())]
     Disputed(Vec<ShardId>),
+    #[error("nodes that are out of reach may still hold the last index of some shards: {}", .0.join(", ").escape_debug())]
+    MayHoldIndexes(Vec<String>),
 }

@@ -17,6 +17,7 @@ mod planner;
 mod pool;
 mod racks;
 mod repair;
+mod roll;
 mod state;
 mod status;
 mod tenure;
@@ -28,6 +29,7 @@ pub use control::Control;
 pub use io::{
     Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };
+pub use roll::LINK_SILENCE;
 pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
 

@@ -231,6 +231,10 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         let address = view.map.servers[&id].address.escape_debug();
         format!("memory server {address} may hold the only good replica of damaged data; start it, or run `hotshard accept-loss --give-up-down-servers`")
     }));
+    problems.extend(view.roll.awaited_holders(view.map, view.now).iter().map(|address| {
+        let address = address.escape_debug();
+        format!("node {address} is out of reach, and may hold the last index of some shards; bring it back without a restart, or run `hotshard accept-loss --give-up-down-servers`")
+    }));
     let shards_whose = |holds: fn(&Tables) -> bool| {
         view.map.shards.iter().filter(|row| holds(&row.tables)).count() as u64
     };

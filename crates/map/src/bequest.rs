@@ -1,7 +1,9 @@
 //! An index that a shard's former steward keeps in its memory, until the heir has no more need of it.
 
+use std::collections::BTreeSet;
+
 use hotshard_format::former::FIRST_WITH_CHECKS;
-use hotshard_format::ids::{Incarnation, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Map, Mark, Tables};
@@ -26,7 +28,36 @@ pub enum BequestKind {
     Late,
 }
 
+/// An index that may yet be offered. Its keys are not lost until its holder is known to be gone, or is given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stranded {
+    pub holder: Incarnation,
+    /// No steward has changed a key since this epoch began, and none does while this stands.
+    pub unchanged_since: Option<Epoch>,
+}
+
 impl Map {
+    #[inline]
+    pub fn stranded(&self, shard: ShardId) -> Option<Stranded> {
+        self.stranded_from(shard).next().and_then(|(id, it)| (id == shard).then_some(it))
+    }
+
+    pub fn stranded_indexes(&self) -> impl Iterator<Item = (ShardId, Stranded)> {
+        self.stranded_from(ShardId(0))
+    }
+
+    /// The evicted lives that have those.
+    pub fn index_holders(&self) -> BTreeSet<Incarnation> {
+        self.stranded_indexes().map(|(_, it)| it.holder).collect()
+    }
+
+    fn stranded_from(&self, first: ShardId) -> impl Iterator<Item = (ShardId, Stranded)> {
+        let from = self.marks.range(Mark::Stranded(first, Stranded::default())..);
+        from.map_while(
+            |mark| if let Mark::Stranded(id, it) = *mark { Some((id, it)) } else { None },
+        )
+    }
+
     #[inline]
     pub fn bequest(&self, shard: ShardId) -> Option<Bequest> {
         match self.marks.range(Mark::Bequeathed(shard, Bequest::default())..).next() {

@@ -18,7 +18,7 @@ mod twin;
 mod upgrade;
 mod watermark;
 
-pub use bequest::{Bequest, BequestKind};
+pub use bequest::{Bequest, BequestKind, Stranded};
 pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
 pub use counters::Counters;

@@ -3,7 +3,7 @@
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bequest, Map, Shard};
+use crate::{Bequest, Map, Shard, Stranded};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
@@ -34,6 +34,8 @@ pub enum Mark {
     Uncleaned,
     /// The shard's former table on this server has shown damage. It lasts as long as [`Self::LostSlots`].
     Blamed(ShardId, ServerId),
+    /// No table of the shard can be loaded, and an evicted node that may still run had its index.
+    Stranded(ShardId, Stranded),
 }
 
 /// Where damage lies.

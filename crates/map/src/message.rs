@@ -53,6 +53,9 @@ pub struct Renewal {
     /// How long the node has waited for this coordinator to answer, beyond what its own stalls
     /// explain. It shows a link that works only one way.
     pub unanswered: Duration,
+    /// The [`Grant::clock`] of the last grant on this link. It shows that the node ran after that time,
+    /// however long this message has lain unread.
+    pub echo: Moment,
 }
 
 /// What a member cannot reach. It goes with each renewal, once the member has tried every server.

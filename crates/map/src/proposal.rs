@@ -23,6 +23,13 @@ pub struct Applicant {
     pub index_budget: u64,
 }
 
+impl Applicant {
+    /// The nonce of the same process's next life. It is one step of a full-period generator, so none recurs.
+    pub fn next_nonce(nonce: u64) -> u64 {
+        nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)
+    }
+}
+
 /// A request to change the map. It gets no reply: the node repeats it until the map shows its
 /// effect. So each is conditional, and harmless when it arrives twice or late. One from a node that
 /// is not a member, or is being evicted, does nothing.

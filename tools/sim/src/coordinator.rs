@@ -59,7 +59,7 @@ impl World {
             Packet::Frame(body) => {
                 control.received(link, postcard::from_bytes(&body).expect("a node's message"), now);
             }
-            Packet::Closed => control.closed(link),
+            Packet::Closed => control.ended(link, now),
             Packet::Welcome(_) | Packet::Datagram(_) => {
                 unreachable!("a coordinator got {packet:?}")
             }

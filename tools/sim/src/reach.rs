@@ -85,6 +85,7 @@ impl World {
                         BequestKind::Sole => ("sole bequests", *is_set),
                         BequestKind::Late => ("late bequests", *is_set),
                     },
+                    Mark::Stranded(..) => ("stranded indexes", *is_set),
                     Mark::Blamed(..) => ("former tables blamed", *is_set),
                     Mark::Flawed(_) => ("flawed segments", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),

@@ -25,7 +25,7 @@ const REMINDER: Duration = Duration::from_secs(5);
     as they are, and nodes keep running. Afterwards `hotshard load --if-absent` restores a dump."
 )]
 pub struct Args {
-    /// Also give up what memory servers that are down still hold, though they might come back with it
+    /// Also give up what memory servers and nodes that are out of reach still hold, though they might come back with it
     #[arg(long)]
     give_up_down_servers: bool,
     /// Do not keep a ledger's keys for `hotshard restore`. Otherwise only SET makes one, and nothing deletes one, until then
@@ -120,6 +120,9 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
 fn explain(refusal: &Refusal) -> String {
     match refusal {
         Refusal::MayReturn(_) => format!("{refusal}; start them, or add --give-up-down-servers"),
+        Refusal::MayHoldIndexes(_) => {
+            format!("{refusal}; bring them back, or add --give-up-down-servers")
+        }
         Refusal::MayBeElsewhere(_) => format!(
             "{refusal}; set the names right, or if the old servers are gone for good, add \
              --give-up-down-servers"

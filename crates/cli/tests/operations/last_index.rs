@@ -1,6 +1,7 @@
 //! After two memory servers are lost, no drain or signal costs a key that could still be read.
 
 use std::fs;
+use std::time::Duration;
 
 use hotshard_client::{Error, Store};
 use hotshard_cluster::{Role, Signal};
@@ -96,5 +97,65 @@ fn no_packaged_unit_kills_a_node_that_stays() {
     assert!(!of_nodes.is_empty());
     for unit in of_nodes {
         assert!(unit.lines().any(|line| line == "TimeoutStopSec=infinity"), "{unit}");
+    }
+}
+
+/// Kills two of the three servers, and returns the third with the keys that outlive them.
+fn lose_two_servers(local: &mut Local, bidder: &Store) -> (usize, Content) {
+    let content = local.fill(300);
+    let holds_a_record = |&nth: &usize| {
+        memchr::memmem::find(&crate::damage::read_region(local, nth), b"key:1").is_some()
+    };
+    let spared = (0..3).rfind(holds_a_record).unwrap();
+    let lost = || (0..3).filter(|nth| *nth != spared);
+    lost().for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    eventually("the map shows both", || local.json("status")["memory_servers"] == 1);
+    for nth in lost() {
+        succeeds(&mut local.command(&format!("remove memory-server-{nth} --lose-data")));
+    }
+    (spared, readable(bidder, &content))
+}
+
+fn small(nodes: usize) -> Local {
+    Local::with(|spec| (spec.nodes, spec.memory, spec.segment_bytes) = (nodes, 192 << 20, 4 << 20))
+}
+
+#[test]
+fn a_node_stays_while_the_last_server_is_paused_and_stops_once_that_has_ended() {
+    let mut local = small(1);
+    let bidder = local.embed();
+    let (last, left) = lose_two_servers(&mut local, &bidder);
+    let signal_last =
+        |local: &Local, it| local.cluster.signal(Role::MemoryServer, last, it).unwrap();
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    signal_last(&local, Signal::STOP);
+    eventually("the map shows none", || local.json("status")["memory_servers"] == 0);
+    assert_eq!(local.cluster.wait_exit(Role::Node, 0, Duration::from_secs(3)), None);
+    signal_last(&local, Signal::CONT);
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+    eventually("it is back", || local.json("status")["memory_servers"] == 1);
+
+    (0..3).for_each(|nth| local.cluster.kill(Role::Coordinator, nth).unwrap());
+    signal_last(&local, Signal::KILL);
+    assert_ends(&mut local, 0);
+}
+
+#[test]
+fn no_key_is_called_lost_while_a_paused_node_has_its_index() {
+    let mut local = small(2);
+    let bidder = local.embed();
+    let (_, left) = lose_two_servers(&mut local, &bidder);
+    let address = |nth| local.cluster.process(Role::Node, nth).address.to_string();
+    for node in 0..2 {
+        let is_member = || local.json("status")["node_list"].to_string().contains(&address(node));
+        local.cluster.signal(Role::Node, node, Signal::STOP).unwrap();
+        eventually("its shards are dealt out", || {
+            !is_member() && local.json("status")["shards_recovering"] == 0
+        });
+        let reads = Vec::from_iter(left.keys().map(|key| bidder.get(key)));
+        assert!(reads.into_iter().all(|read| read.wait() != Err(Error::DataLoss)));
+        local.cluster.signal(Role::Node, node, Signal::CONT).unwrap();
+        assert_eq!(readable(&bidder, &left).len(), left.len());
+        eventually("it is back", is_member);
     }
 }

@@ -102,6 +102,10 @@ impl Leader {
             if is_recovering {
                 return Err(Refusal::Recovering);
             }
+            let holders = view.roll.awaited_holders(map, view.now);
+            if !holders.is_empty() && !give_up_servers {
+                return Err(Refusal::MayHoldIndexes(holders));
+            }
             let unsaved = unsaved(view, &saved);
             if !unsaved.is_empty() {
                 return Err(Refusal::Disputed(unsaved));
@@ -110,6 +114,8 @@ impl Leader {
         if view.awake >= self.acceptance.next_turn {
             self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true, saved };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
+            let holders = map.index_holders().into_iter().filter(|_| give_up_servers);
+            let gone = gone.chain(holders.map(Step::NodeGone));
             let is_damaged = map.shards_with_lost_slots().next().is_some()
                 || map.shards.iter().any(|row| row.tables.await_acceptance());
             let slots = is_damaged.then_some(Step::AcceptDamage);

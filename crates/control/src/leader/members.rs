@@ -130,6 +130,9 @@ impl MemberWatch {
             steps.push(Step::Evicting(id));
         }
         self.watch_recoveries(view, steps);
+        let holders = view.map.index_holders();
+        let gone = holders.into_iter().filter(|id| !view.roll.may_return(*id, view.now));
+        steps.extend(gone.map(Step::NodeGone));
     }
 
     /// Whether its eviction is decided, though the map may not show that yet.

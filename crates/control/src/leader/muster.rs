@@ -1,7 +1,7 @@
 //! Evidence that is newer than a question, for answers on which a restart in turn goes on.
 //!
 //! The map lags behind a crash, and a deposed leader's lags for good. So such an answer waits until
-//! every server has answered a probe, and the log has taken an entry, that began after the question.
+//! every node has answered a grant, every server a probe, and the log has taken an entry, that began after the question.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,13 +58,14 @@ impl Leader {
     pub fn awaited_since(&mut self, asked: Moment, view: View) -> Vec<String> {
         self.muster.call(asked);
         let span = view.now - asked;
-        let members = view.map.members.iter();
-        let nodes = members.filter(|(id, _)| !view.leases.renewed_within(**id, span, view.awake));
-        let nodes = nodes.map(|(_, row)| format!("node {}", row.applicant.address.escape_debug()));
+        let nodes = view.roll.unheard_since(asked).map(|at| format!("node {}", at.escape_debug()));
+        let restarting = view.roll.restarting(view.now).map(|at| {
+            format!("node {}, which has lately left and may be starting again,", at.escape_debug())
+        });
         let servers = self.servers.probes.silent(span, view).into_iter();
         let servers = servers.map(|address| format!("memory server {}", address.escape_debug()));
         let log = (self.muster.led < asked).then(|| "the coordinators' log".to_owned());
-        nodes.chain(servers).chain(log).collect()
+        nodes.chain(restarting).chain(servers).chain(log).collect()
     }
 
     /// Answers the memory servers that have asked whether the pool could lose one, as far as it can tell.

@@ -1,7 +1,8 @@
 //! Begins and ends [bequests](Bequest). The map has one only while it is true to its shard.
+//! The same goes for the [stranded](Stranded) indexes of evicted nodes, which may become bequests.
 
 use hotshard_format::ids::{Epoch, Incarnation, ShardId};
-use hotshard_map::{Bequest, BequestKind, Mark, Placement};
+use hotshard_map::{Bequest, BequestKind, Mark, Placement, Rules, Shard, Stranded};
 
 use super::State;
 
@@ -21,36 +22,81 @@ impl State {
         if row.placement.steward != giver {
             let has_table = sees_table && self.map.can_load(&row.tables);
             let kind = if has_table { BequestKind::Spare } else { BequestKind::Sole };
-            self.set_mark(Mark::Bequeathed(id, Bequest { giver, kind }), true);
+            self.begin_bequest(id, Bequest { giver, kind });
         }
     }
 
     pub(super) fn offer(&mut self, giver: Incarnation, id: ShardId, epoch: Epoch) {
         let row = self.map.shards.get(id.index()).filter(|row| row.epoch == epoch);
         let Some(row) = row.filter(|_| self.map.bequest(id).is_none()) else { return };
+        let is_unchanged = self.map.stranded(id).is_some_and(|it| it.unchanged_since.is_some());
+        let is_sole = is_unchanged && row.tables.are_lost();
+        let kind = if is_sole { BequestKind::Sole } else { BequestKind::Late };
         // The heir may have told this round that nothing points at its victims.
         if let Some(round) = self.map.globals.round.filter(|_| row.tables.are_lost()) {
             self.abandon_round(round);
         }
-        self.set_mark(Mark::Bequeathed(id, Bequest { giver, kind: BequestKind::Late }), true);
+        self.begin_bequest(id, Bequest { giver, kind });
+    }
+
+    fn begin_bequest(&mut self, id: ShardId, bequest: Bequest) {
+        self.end_stranded(id);
+        self.set_mark(Mark::Bequeathed(id, bequest), true);
     }
 
     pub(super) fn waive(&mut self, from: Incarnation, id: ShardId, epoch: Epoch) {
         if let Some(row) = self.map.shards.get(id.index()).filter(|row| row.epoch == epoch) {
             let steward = row.placement.steward;
             self.end_bequest(id, |bequest| [steward, bequest.giver].contains(&from));
+            self.end_stranded(id);
         }
     }
 
     pub(super) fn giver_gone(&mut self, giver: Incarnation) {
-        for id in Vec::from_iter(self.map.bequests_of(giver)) {
+        let own = self.map.bequests().filter(|(_, bequest)| bequest.giver == giver);
+        for (id, bequest) in Vec::from_iter(own) {
             self.end_bequest(id, |_| true);
+            let row = self.map.shards[id.index()].clone();
+            self.strand(id, &row, giver, bequest.kind == BequestKind::Sole);
         }
     }
 
-    /// Nobody knows any more which buckets that steward has changed.
-    pub(super) fn heir_gone(&mut self, id: ShardId) {
+    /// An evicted steward's shard gets this `row`. Nobody else knows which buckets that steward has changed.
+    pub(super) fn steward_gone(&mut self, id: ShardId, old: Placement, row: &Shard) {
         self.end_bequest(id, |bequest| bequest.kind != BequestKind::Sole);
+        if self.map.stranded(id).is_some_and(|it| it.unchanged_since.is_none()) {
+            self.end_stranded(id);
+        }
+        if old.owned && self.map.bequest(id).is_none() && self.map.stranded(id).is_none() {
+            self.strand(id, row, old.steward, true);
+        }
+    }
+
+    fn strand(&mut self, id: ShardId, row: &Shard, holder: Incarnation, is_unchanged: bool) {
+        if !self.map.can_load(&row.tables) && !self.map.before(Rules::V0_5) {
+            let unchanged_since = is_unchanged.then_some(row.epoch);
+            self.set_mark(Mark::Stranded(id, Stranded { holder, unchanged_since }), true);
+        }
+    }
+
+    /// Nobody waits for an index that the tables can give again.
+    pub(super) fn review_stranded(&mut self) {
+        for (id, _) in Vec::from_iter(self.map.stranded_indexes()) {
+            if self.map.can_load(&self.map.shards[id.index()].tables) {
+                self.end_stranded(id);
+            }
+        }
+    }
+
+    pub(super) fn node_gone(&mut self, holder: Incarnation) {
+        let own = self.map.stranded_indexes().filter(|(_, it)| it.holder == holder);
+        Vec::from_iter(own).into_iter().for_each(|(id, _)| self.end_stranded(id));
+    }
+
+    fn end_stranded(&mut self, id: ShardId) {
+        if let Some(stranded) = self.map.stranded(id) {
+            self.set_mark(Mark::Stranded(id, stranded), false);
+        }
     }
 
     fn end_bequest(&mut self, id: ShardId, ends: impl Fn(&Bequest) -> bool) {

@@ -126,10 +126,11 @@ impl State {
                 self.retire_tables(&row.tables);
                 (row.tables.replicas, row.tables.stale) = Default::default();
             }
+            let old = row.placement;
             row.placement =
                 dealer.deal(row.tables.index_bytes(), load, poolable(&row.tables, &self.map));
             (row.epoch, row.start) = (row.epoch.next(), row.start.max(start));
-            self.heir_gone(id);
+            self.steward_gone(id, old, &row);
             self.replace_shard(id, row);
         }
     }

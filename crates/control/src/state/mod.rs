@@ -161,6 +161,7 @@ impl State {
         self.release_kept();
         self.bound_feed();
         self.review_needed();
+        self.review_stranded();
         self.release_tails();
         self.pool.release(&self.map);
         self.follow_circles();
@@ -253,6 +254,7 @@ impl State {
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::ForgoRestore => self.edit_unrestored(Vec::clear),
+            Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

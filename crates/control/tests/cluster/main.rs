@@ -15,3 +15,4 @@ mod readiness;
 mod relapses;
 mod repair;
 mod shrinking;
+mod stranded;

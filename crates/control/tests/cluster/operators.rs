@@ -289,7 +289,7 @@ fn a_new_node_is_given_no_shard_whose_index_it_cannot_load() {
 }
 
 /// The first answer to `accept-loss` that is no call to wait a moment.
-fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progress, Refusal> {
+pub fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progress, Refusal> {
     let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
     cluster.within(ms(5000), |c| {
         let waited = c.now.moment - began;

@@ -224,7 +224,10 @@ impl Desk {
 
     fn receive(&mut self, id: LinkId, message: Option<ToCoordinator>, now: Now) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let Some(message) = message else { return self.close(id) };
+        let Some(message) = message else {
+            self.control.ended(id, now);
+            return self.close(id);
+        };
         match message {
             ToCoordinator::Renew(renewal) => {
                 (link.member, link.cluster) = (renewal.member, renewal.cluster)

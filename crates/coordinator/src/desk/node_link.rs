@@ -2,9 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use hotshard_control::LinkId;
+use hotshard_control::{LINK_SILENCE, LinkId};
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
 use hotshard_map::ToNode;
@@ -20,8 +19,6 @@ use crate::connection::{framed, read_message, within};
 
 /// What may wait to be sent, not counting the largest message, which can be a whole map.
 const BACKLOG_BYTES: usize = 4 << 20;
-/// A live node renews its lease fifty times in this span.
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 /// Dropping it closes the link.
 pub struct NodeLink {
@@ -94,7 +91,7 @@ async fn exchange(
     let reading = async {
         loop {
             let message =
-                within(SILENCE_LIMIT, read_message(&mut reader, frame::MAX_CONTROL_BODY)).await?;
+                within(LINK_SILENCE, read_message(&mut reader, frame::MAX_CONTROL_BODY)).await?;
             inbox.send((id, Some(message))).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
     };

@@ -93,7 +93,7 @@ impl Node {
             sent: clock::now().moment,
             have: self.map.version,
             settled: self.map.version,
-            unanswered: Duration::ZERO,
+            ..Renewal::default()
         })
     }
 

@@ -29,6 +29,8 @@ struct Coordinator {
     renewal: Every,
     /// The last one on this link.
     renewed: Option<Renewal>,
+    /// Its clock in the last grant on this link.
+    echo: Moment,
     leading: bool,
     /// The cluster and the id that it gave on this link, and when it first did.
     named: Option<((u64, u64), Moment)>,
@@ -86,6 +88,7 @@ impl Coordinators {
         let coordinator = &mut self.all[which];
         coordinator.dial.close(now, links);
         (coordinator.leading, coordinator.named, coordinator.renewed) = (false, None, None);
+        coordinator.echo = Moment::default();
         coordinator.out.clear();
     }
 
@@ -129,7 +132,7 @@ impl Coordinators {
         let coordinator = &mut self.all[which];
         coordinator.dial.works();
         (coordinator.heard, coordinator.asked) = (now, None);
-        coordinator.leading = grant.leading;
+        (coordinator.leading, coordinator.echo) = (grant.leading, grant.clock);
         if let Some(from) = grant.lease_from.filter(|from| (self.joined..=now).contains(from)) {
             let end = self.grants.entry(grant.coordinator).or_default();
             *end = (from + less_drift(LEASE)).max(*end);
@@ -229,7 +232,8 @@ impl Coordinators {
             if coordinator.renewal.due(now, RENEWAL) {
                 // A node that is slow to attend to its links may have left the answer unread.
                 let unanswered = now - (*coordinator.asked.get_or_insert(now) + 2 * self.stall);
-                let renewal = *coordinator.renewed.insert(Renewal { unanswered, ..renewal });
+                let renewal = Renewal { unanswered, echo: coordinator.echo, ..renewal };
+                coordinator.renewed = Some(renewal);
                 coordinator.say(&ToCoordinator::Renew(renewal));
                 self.repeat_at = now + REPEATS.0;
             }

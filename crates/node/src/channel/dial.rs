@@ -37,6 +37,8 @@ pub struct Dial {
     /// When to dial, or when to give the attempt up.
     next: Moment,
     pause: Duration,
+    /// The last attempt that has ended, if its host said that nothing listens there.
+    refused: Option<LinkId>,
 }
 
 impl Dial {
@@ -54,7 +56,18 @@ impl Dial {
     /// Takes `link` as open, in place of any other.
     pub fn opened(&mut self, link: LinkId, links: &mut Links) {
         links.closing.extend(self.link.replace(link).filter(|old| *old != link));
-        self.open = true;
+        (self.open, self.refused) = (true, None);
+    }
+
+    /// Notes why this link is about to be closed, if it is the present one.
+    pub fn note_refusal(&mut self, link: LinkId) {
+        if self.is(link) {
+            self.refused = self.link;
+        }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refused.is_some()
     }
 
     /// Notes that the other end answers, so that the next dial need not wait long.
@@ -64,6 +77,7 @@ impl Dial {
     }
 
     pub fn close(&mut self, now: Moment, links: &mut Links) {
+        self.refused.take_if(|refused| self.link.is_some_and(|link| link != *refused));
         links.closing.extend(self.link.take());
         self.open = false;
         self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);

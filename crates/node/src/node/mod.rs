@@ -21,7 +21,7 @@ use hotshard_format::packed::PackedWrite;
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Now};
-use hotshard_map::Map;
+use hotshard_map::{Applicant, Map};
 use hotshard_reader::Reader;
 use hotshard_wire::{Identity, Role};
 
@@ -102,7 +102,7 @@ impl Node {
             reader: Reader::new(config.tuning.route(), config.memory_budget),
             ctx: Context::new(config),
             links: Links::default(),
-            nonce: next_nonce(seed),
+            nonce: Applicant::next_nonce(seed),
             joining: Every::default(),
             life: Life::default(),
             origin: Origin::default(),
@@ -273,12 +273,17 @@ impl Node {
         }
     }
 
+    /// Takes note that nothing listens where this link was dialled. [`Self::closed`] follows.
+    pub fn refused(&mut self, link: LinkId) {
+        self.ctx.pool.note_refusal(link);
+    }
+
     /// Takes note that a link is closed, or could not be opened.
     pub fn closed(&mut self, link: LinkId, now: Now) {
         self.input_at(now);
         let (ctx, links) = (&mut self.ctx, &mut self.links);
         if let Some(at) = ctx.pool.find(link) {
-            ctx.pool.close(at, ctx.now, links);
+            ctx.pool.hung_up(at, ctx.now, links);
             self.fail_broken();
         } else if let Some(session) = ctx.peers.find(link).and_then(|peer| ctx.peers.session(peer))
         {
@@ -374,7 +379,8 @@ impl Node {
         (ctx.proofs, ctx.cutoff, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         let steward = std::mem::take(&mut self.life.steward).successor();
-        (self.life, self.nonce) = (Life { steward, ..Life::default() }, next_nonce(self.nonce));
+        (self.life, self.nonce) =
+            (Life { steward, ..Life::default() }, Applicant::next_nonce(self.nonce));
     }
 
     /// Accounts for the time of turns, less that in socket calls. Those do not shrink when a
@@ -436,9 +442,4 @@ impl Node {
     pub fn serves(&self, shard: ShardId, now: Now) -> Option<(Epoch, bool)> {
         self.life.steward.serves(&self.ctx, shard).filter(|_| self.ctx.may_answer_at(now.moment))
     }
-}
-
-/// One step of a full-period generator, so that a node's lives never share a nonce.
-fn next_nonce(nonce: u64) -> u64 {
-    nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)
 }

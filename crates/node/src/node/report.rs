@@ -81,7 +81,7 @@ impl Node {
             sent: ctx.now,
             have: ctx.map.version,
             settled: ctx.pool.settled(&ctx.map),
-            unanswered: Duration::ZERO,
+            ..Renewal::default()
         };
         if !ctx.is_member() {
             if self.departure.joins() && self.joining.proposal_due(ctx.now) {

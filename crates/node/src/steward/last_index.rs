@@ -1,6 +1,6 @@
 //! Whether this node holds an index that nothing else does, and what outlives its eviction.
 
-use hotshard_format::ids::ShardId;
+use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::LastIndex;
@@ -17,8 +17,9 @@ impl Steward {
         let mut unheld =
             own.chain(self.bequests.shards()).filter(|&id| !pool_has_held(ctx, id, since));
         let log_is_held = self.log.segments.are_on(|server| ctx.pool.has_answered(server, since));
-        (unheld.any(|id| may_have_records(ctx, lacks_table(ctx, id)))
-            || self.has_shards() && !log_is_held && may_have_records(ctx, self.lacks_log(ctx)))
+        let misses_log = !self.log.segments.are_on(|server| seems_there(ctx, server));
+        (unheld.any(|id| may_have_records(ctx, misses_tables(ctx, id)))
+            || self.has_shards() && !log_is_held && may_have_records(ctx, misses_log))
             && upheld(Rule::StayForLastIndex)
     }
 
@@ -32,7 +33,7 @@ impl Steward {
         // Until its links are up, a node that has just joined again cannot tell the pool from an absent one.
         let is_out_of_reach = |id| ctx.pool.silent(ctx.now).contains(id);
         let has_pool = || ctx.map.servers.iter().any(|(id, row)| row.up && !is_out_of_reach(id));
-        self.bequests.shards().any(|id| may_have_records(ctx, lacks_table(ctx, id)) || has_pool())
+        self.bequests.shards().any(|id| may_have_records(ctx, misses_tables(ctx, id)) || has_pool())
             || self.writes.ids.moved.bytes() > 0
     }
 
@@ -70,8 +71,21 @@ fn lacks_table(ctx: &Context, id: ShardId) -> bool {
     !ctx.map.can_load(&ctx.shard(id).tables)
 }
 
-/// Whether an index may be worth saving. With the whole pool out of reach, either its tables are still there
-/// or its records are gone too. That is so when a cluster is stopped for good, and must not keep its nodes running.
-fn may_have_records(ctx: &Context, map_shows_loss: bool) -> bool {
-    ctx.map.servers.iter().any(|(&id, row)| row.up && (map_shows_loss || ctx.pool.is_ready(id)))
+/// The map is late with a server's end, and stands still without the coordinators.
+fn seems_there(ctx: &Context, server: ServerId) -> bool {
+    ctx.map.servers.get(&server).is_some_and(|row| row.up) && !ctx.pool.has_ended(server)
+}
+
+fn misses_tables(ctx: &Context, id: ShardId) -> bool {
+    lacks_table(ctx, id)
+        || !ctx.shard(id).tables.replicas.iter().any(|it| seems_there(ctx, it.server))
+}
+
+/// Whether an index may be worth saving. Once a loss `is_seen`, any server that has not ended may come back with
+/// records. Until then, a node that reaches no server at all is most likely the one that is cut off.
+fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
+    ctx.map.servers.iter().any(|(&id, row)| match is_seen {
+        true => !ctx.pool.has_ended(id),
+        false => row.up && ctx.pool.is_ready(id),
+    })
 }

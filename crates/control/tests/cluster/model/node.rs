@@ -49,6 +49,7 @@ pub struct Node {
     pub whole_maps: u32,
     nth: usize,
     grants: [Moment; COORDINATORS],
+    echoes: [Moment; COORDINATORS],
     leaders: [bool; COORDINATORS],
     /// By the model's server, when it was last heard.
     heard: Vec<Moment>,
@@ -96,6 +97,7 @@ impl Node {
         match message {
             ToNode::Grant(grant) => {
                 self.leaders[grant.coordinator as usize] = grant.leading;
+                self.echoes[grant.coordinator as usize] = grant.clock;
                 if let Some(from) = grant.lease_from {
                     self.grants[grant.coordinator as usize] = from + less_drift(LEASE);
                 }
@@ -137,7 +139,9 @@ impl Node {
             let (member, settled) = (self.id, self.confirmed);
             let renewal =
                 Renewal { member, cluster, sent: now, have, settled, ..Renewal::default() };
-            out.extend((0..COORDINATORS).map(|id| (id, ToCoordinator::Renew(renewal))));
+            let renewals =
+                self.echoes.map(|echo| ToCoordinator::Renew(Renewal { echo, ..renewal }));
+            out.extend(renewals.into_iter().enumerate());
         }
         let for_leader = self.for_leader(now, beat, world);
         if let Some(me) = self.id.filter(|_| beat) {

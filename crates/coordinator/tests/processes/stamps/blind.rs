@@ -29,7 +29,7 @@ pub fn assert_no_node_is_served(group: &Group, why: &str) {
                 sent: hotshard_link::clock::now().moment,
                 have: MapVersion(0),
                 settled: MapVersion(0),
-                unanswered: Default::default(),
+                ..Renewal::default()
             };
             link.send(&ToCoordinator::Renew(renewal)).ok();
             if let Ok(frame) = link.frame() {

@@ -1,9 +1,9 @@
 //! The whole indexes of shards that this node has given away, or lost by its eviction. It keeps each, into
 //! its next life if need be, until the [heir](super::custody) waives it or it is out of date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hotshard_format::ids::{Epoch, MapVersion, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
@@ -32,6 +32,8 @@ pub struct Bequests {
     kept: BTreeMap<ShardId, Kept>,
     /// The version that this node last followed as a member.
     followed: MapVersion,
+    /// This node's present life, and those earlier ones whose indexes the map may wait for.
+    lives: BTreeSet<Incarnation>,
     offering: Every,
     /// The indexes that nobody needs any more.
     pub retired: Retired,
@@ -89,10 +91,19 @@ impl Bequests {
 
     pub fn follow_map(&mut self, ctx: &Context) {
         self.followed = ctx.map.version;
+        if self.lives.insert(ctx.me) {
+            let holders = ctx.map.index_holders();
+            let matters = |id| holders.contains(&id) || ctx.map.recoveries.contains_key(&id);
+            self.lives.retain(|&id| id == ctx.me || matters(id));
+        }
         let ended = self.kept.extract_if(.., |&id, kept| {
             let (row, is_shown) = (ctx.shard(id), is_shown(ctx, id));
             if is_shown {
                 (kept.holds_in, kept.was_shown) = (row.epoch, true);
+            }
+            let unchanged_since = ctx.map.stranded(id).and_then(|it| it.unchanged_since);
+            if unchanged_since.is_some_and(|since| since <= kept.holds_in) {
+                kept.holds_in = kept.holds_in.max(row.epoch);
             }
             row.tables.born != kept.born || row.epoch > kept.holds_in || kept.was_shown && !is_shown
         });
@@ -109,7 +120,9 @@ impl Bequests {
                 ctx.proposals.push(Proposal::Offer { shard, epoch: kept.holds_in });
             }
         }
-        for shard in ctx.map.bequests_of(ctx.me).filter(|id| !self.kept.contains_key(id)) {
+        let stranded = ctx.map.stranded_indexes().filter(|(_, it)| self.lives.contains(&it.holder));
+        let expected = ctx.map.bequests_of(ctx.me).chain(stranded.map(|(id, _)| id));
+        for shard in expected.filter(|id| !self.kept.contains_key(id)) {
             let epoch = ctx.map.shards[shard.index()].epoch;
             ctx.proposals.push(Proposal::Waive { shard, epoch });
         }

@@ -55,13 +55,21 @@ pub fn pool_has_held(ctx: &Context, id: ShardId, since: Moment) -> bool {
 impl ShardState {
     /// Whether a giver has the buckets that are not in memory.
     pub fn awaits_bequest(&self, ctx: &Context) -> bool {
-        ctx.map.bequest(self.id).is_some()
-            && !(self.custody.takes_none || self.loading.forfeit || self.index.keys().is_some())
+        ctx.map.bequest(self.id).is_some() && self.takes_bequest()
+    }
+
+    fn takes_bequest(&self) -> bool {
+        !(self.custody.takes_none || self.loading.forfeit || self.index.keys().is_some())
     }
 
     /// Whether what is not in memory is lost.
     pub fn has_no_source(&self, ctx: &Context) -> bool {
-        ctx.shard(self.id).tables.are_lost() && !self.awaits_bequest(ctx)
+        ctx.shard(self.id).tables.are_lost() && !self.may_be_supplied(ctx)
+    }
+
+    /// Whether another node has what is not in memory, or may come back with it.
+    pub fn may_be_supplied(&self, ctx: &Context) -> bool {
+        self.awaits_bequest(ctx) || ctx.map.stranded(self.id).is_some()
     }
 
     /// Whether the whole index is lost, so that nothing points at any record.
@@ -79,7 +87,8 @@ impl ShardState {
     /// Whether a change would void a bequest that has to outlast this steward.
     #[inline]
     pub(super) fn must_stay_as_bequeathed(&self, ctx: &Context) -> bool {
-        ctx.map.bequest(self.id).is_some_and(|bequest| bequest.kind == BequestKind::Sole)
+        (ctx.map.bequest(self.id).is_some_and(|bequest| bequest.kind == BequestKind::Sole)
+            || ctx.map.stranded(self.id).is_some_and(|it| it.unchanged_since.is_some()))
             && upheld(Rule::SoleBequestUnchanged)
     }
 
@@ -89,6 +98,10 @@ impl ShardState {
 
     /// Drops what the tables have too, given that the log has finished the batches before `finished`.
     pub(super) fn shed_index(&mut self, ctx: &Context, finished: BatchNumber) {
+        // With no table to load it from again, even a part of an index is all that some keys have.
+        if ctx.shard(self.id).tables.replicas.is_empty() {
+            return;
+        }
         if self.has_custody(ctx) {
             let since = *self.custody.unwanted_since.get_or_insert(ctx.now);
             if !pool_has_held(ctx, self.id, since) && upheld(Rule::ShedAfterAnswer) {
@@ -169,6 +182,13 @@ pub fn review_bequests(ctx: &mut Context, shards: &mut Shards) {
                 false => idle.push(id),
             }
         } else if !shard.awaits_bequest(ctx) && shard.custody.waiving.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Waive { shard: id, epoch: shard.epoch });
+        }
+    }
+    for (id, _) in Vec::from_iter(ctx.map.stranded_indexes()) {
+        if let Some(shard) = shards.get_mut(id).filter(|shard| !shard.takes_bequest())
+            && shard.custody.waiving.proposal_due(ctx.now)
+        {
             ctx.proposals.push(Proposal::Waive { shard: id, epoch: shard.epoch });
         }
     }

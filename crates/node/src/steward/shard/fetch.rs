@@ -83,7 +83,7 @@ impl ShardState {
 
     fn fetch(&self, ctx: &mut Context, fetch: Fetch) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
-        let is_refused = tables.await_acceptance() && !self.awaits_bequest(ctx);
+        let is_refused = tables.await_acceptance() && !self.may_be_supplied(ctx);
         let is_lost = self.has_no_source(ctx) || is_refused;
         let missing = if is_lost { Unreadable::Lost } else { Unreadable::ForNow };
         let primary = *tables.replicas.first().filter(|_| tables.suffice()).ok_or(missing)?;

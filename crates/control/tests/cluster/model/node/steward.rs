@@ -331,7 +331,7 @@ fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
             None
         }
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
-        None if map.is_whole(&row.tables.replicas) => None,
+        None if map.is_whole(&row.tables.replicas) || map.stranded(shard).is_some() => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
     }
 }

@@ -1,0 +1,146 @@
+//! What this coordinator has itself seen of each node's life, which it keeps for a while after that has ended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hotshard_format::ids::Incarnation;
+use hotshard_format::time::{LEASE, Moment};
+use hotshard_map::{Applicant, Map, MemberState};
+
+use crate::LinkId;
+
+/// The driver closes a node's link after this much silence. A live node renews its lease fifty times in it.
+pub const LINK_SILENCE: Duration = Duration::from_secs(5);
+/// For how long a steward that has left may be about to start again.
+const RESTART: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Life {
+    applicant: Applicant,
+    /// As the map last had it.
+    state: MemberState,
+    joined: Moment,
+    left: Option<Moment>,
+    /// It was an active member, and running, after this.
+    active: Moment,
+    contact: Option<Contact>,
+}
+
+/// A life's last renewal.
+#[derive(Clone, Copy, Debug)]
+struct Contact {
+    link: LinkId,
+    came: Moment,
+    /// It was sent after this.
+    sent_after: Moment,
+    /// When the node's end closed that link.
+    hung_up: Option<Moment>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Roll {
+    lives: BTreeMap<Incarnation, Life>,
+}
+
+impl Roll {
+    /// Follows a change of the members.
+    pub fn follow(&mut self, map: &Map, now: Moment) {
+        for (id, row) in &map.members {
+            let life = self.lives.entry(*id).or_insert_with(|| Life {
+                applicant: row.applicant.clone(),
+                state: row.state,
+                joined: now,
+                left: None,
+                active: now,
+                contact: None,
+            });
+            life.state = row.state;
+        }
+        // Later lives show what became of the process that had an earlier one.
+        let holders = map.index_holders().into_iter();
+        let first_of_note = holders.chain(map.recoveries.keys().copied()).min();
+        self.lives.retain(|id, life| {
+            map.members.contains_key(id)
+                || life.contact.is_some()
+                    && (now - *life.left.get_or_insert(now) < RESTART
+                        || life.is_steward() && first_of_note.is_some_and(|first| first <= *id))
+        });
+    }
+
+    pub fn renewed(&mut self, id: Incarnation, link: LinkId, sent_after: Moment, now: Moment) {
+        let Some(life) = self.lives.get_mut(&id) else { return };
+        // A link that heals may deliver old renewals after those on a newer one.
+        if life.contact.is_none_or(|last| last.link == link || last.sent_after <= sent_after) {
+            life.contact = Some(Contact { link, came: now, sent_after, hung_up: None });
+        }
+        if life.state == MemberState::Active && life.left.is_none() {
+            life.active = life.active.max(sent_after);
+        }
+    }
+
+    pub fn closed(&mut self, link: LinkId, now: Moment) {
+        for contact in self.lives.values_mut().filter_map(|life| life.contact.as_mut()) {
+            if contact.link == link && now - contact.came < LINK_SILENCE - LEASE {
+                contact.hung_up.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Whether the process of an evicted life may still run. It does not if it has closed its link and opened no
+    /// other, or if another process has its address. One that was never heard here is not waited for.
+    pub fn may_return(&self, id: Incarnation, now: Moment) -> bool {
+        let Some(first) = self.lives.get(&id) else { return false };
+        let mut later = self.lives.range(id..);
+        let is_there = |(_, life): &(_, &Life)| life.applicant.address == first.applicant.address;
+        let (newest, life) = later.rfind(is_there).expect("its own life is among them");
+        let nonces = std::iter::successors(Some(first.applicant.nonce), |it| {
+            Some(Applicant::next_nonce(*it))
+        });
+        let is_same =
+            nonces.take((newest.0 - id.0) as usize + 1).any(|it| it == life.applicant.nonce);
+        let has_ended = |contact: Contact| {
+            // One that wakes from a pause closes its links itself, and needs time to join again.
+            let patience =
+                |at| if at - contact.came < LEASE { Duration::ZERO } else { LINK_SILENCE };
+            contact.hung_up.is_some_and(|at| now - at >= patience(at))
+        };
+        is_same && !life.contact.is_some_and(has_ended)
+    }
+
+    /// The addresses of the evicted nodes that may come back with a last index.
+    pub fn awaited_holders(&self, map: &Map, now: Moment) -> Vec<String> {
+        let holders = map.index_holders().into_iter().filter(|id| self.may_return(*id, now));
+        holders.map(|id| self.lives[&id].applicant.address.clone()).collect()
+    }
+
+    /// The nodes that have not been shown to run since `asked`, apart from those that were gone by then or have
+    /// left in good order.
+    pub fn unheard_since(&self, asked: Moment) -> impl Iterator<Item = &str> {
+        let unheard = self.lives.values().filter(move |life| match life.left {
+            Some(left) => left >= asked && life.state != MemberState::Draining,
+            None => life.contact.is_none_or(|contact| contact.sent_after <= asked),
+        });
+        unheard.map(|life| &life.applicant.address[..])
+    }
+
+    /// The stewards that have lately left, and in whose place no other has come. A restart may change the port,
+    /// so any that has joined since one of them last served counts.
+    pub fn restarting(&self, now: Moment) -> impl Iterator<Item = &str> {
+        let stewards = || self.lives.iter().filter(|(_, life)| life.is_steward());
+        let mut gone = Vec::from_iter(
+            stewards().filter(|(_, life)| life.left.is_some_and(|at| now - at < RESTART)),
+        );
+        gone.sort_by_key(|(_, life)| life.active);
+        let mut comers = stewards();
+        gone.retain(|(id, life)| {
+            !comers.any(|(other, it)| other > *id && it.joined >= life.active)
+        });
+        gone.into_iter().map(|(_, life)| &life.applicant.address[..])
+    }
+}
+
+impl Life {
+    fn is_steward(&self) -> bool {
+        self.applicant.index_budget > 0
+    }
+}

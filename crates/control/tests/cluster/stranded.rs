@@ -1,0 +1,66 @@
+//! A node falls silent while it has the last index of some shards.
+
+use hotshard_control::{LinkId, Progress, Refusal};
+use hotshard_map::{BequestKind, Proposal, ToCoordinator};
+
+use crate::model::{Cluster, Node, Shape, ms};
+use crate::operators::accept_loss;
+
+/// The whole pool has restarted, and the first node has stopped. It `hangs_up` if its process has ended.
+fn after_an_eviction(hangs_up: bool) -> Cluster {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(500));
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
+    cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
+    cluster.within(ms(3000), |it| it.status().memory_servers == 0);
+    cluster.nodes[0].running = false;
+    if hangs_up {
+        let now = cluster.now;
+        cluster.control().ended(LinkId(0), now);
+    }
+    cluster.run(ms(70_000));
+    cluster
+}
+
+#[test]
+fn a_silent_node_is_waited_for_by_any_leader_until_it_is_given_up() {
+    let mut cluster = after_an_eviction(false);
+    cluster.elect(1);
+    cluster.run(ms(1000));
+    assert!(cluster.status().problems.iter().any(|it| it.contains("node-0 is out of reach")));
+    assert_eq!(
+        accept_loss(&mut cluster, false),
+        Err(Refusal::MayHoldIndexes(vec!["node-0".into()]))
+    );
+    assert!(matches!(accept_loss(&mut cluster, true), Ok(Progress::Pending(_))));
+    cluster.within(ms(100), |it| it.map().index_holders().is_empty());
+}
+
+#[test]
+fn a_node_that_has_ended_or_restarted_is_not_waited_for() {
+    assert!(after_an_eviction(true).map().index_holders().is_empty());
+    let mut cluster = after_an_eviction(false);
+    assert!(!cluster.map().index_holders().is_empty());
+    cluster.nodes[0] = Node::new(0, u64::MAX);
+    cluster.nodes[0].applicant.as_mut().unwrap().nonce = 77;
+    cluster.within(ms(1000), |it| it.map().index_holders().is_empty());
+}
+
+#[test]
+fn a_stranded_index_outlasts_an_heir_and_is_then_taken_as_the_sole_one() {
+    let mut cluster = after_an_eviction(false);
+    let (shard, stranded) = cluster.map().stranded_indexes().next().unwrap();
+    let row = |cluster: &Cluster| cluster.map().shards[shard.index()].clone();
+    let first = row(&cluster);
+    let heir = cluster.nodes.iter().position(|it| it.id == Some(first.placement.steward)).unwrap();
+    cluster.nodes[heir].running = false;
+    cluster.within(ms(5000), |it| row(it).epoch > first.epoch);
+    assert_eq!(cluster.map().stranded(shard), Some(stranded));
+
+    let nth = heir % 3 + 1;
+    let offer = vec![Proposal::Offer { shard, epoch: row(&cluster).epoch }];
+    let (offer, now) = (ToCoordinator::Propose(cluster.nodes[nth].id.unwrap(), offer), cluster.now);
+    cluster.control().received(LinkId(nth as u64), offer, now);
+    cluster.within(ms(100), |it| it.map().stranded(shard).is_none());
+    assert_eq!(cluster.map().bequest(shard).unwrap().kind, BequestKind::Sole);
+}
