@@ -8,7 +8,7 @@ use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::map::set;
-use crate::{Map, Segment};
+use crate::{Map, Restores, Segment};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
@@ -20,8 +20,10 @@ pub struct Feed {
     pub retained: BTreeMap<SegmentId, Segment>,
     /// The keys that have been given their ids back since the last loss, including those that had none.
     pub restored: Vec<Selection>,
-    /// The prefixes that ledgers followed when a loss was accepted, until all their keys are restored.
-    pub unrestored: Vec<Vec<u8>>,
+    pub restores: Restores,
+    /// For each item, how far its pages have been there to read for a second. A ledger that has lost one of
+    /// those was behind.
+    pub aged: BTreeMap<Topic, Progress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +76,8 @@ pub enum FeedChange {
     Item(Topic, Option<Item>),
     Retained(SegmentId, Option<Segment>),
     Restored(Vec<Selection>),
-    Unrestored(Vec<Vec<u8>>),
+    Restores(Restores),
+    Aged(Topic, Progress),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,18 +88,18 @@ pub enum FeedProposal {
     List(Vec<Topic>),
     /// The ledger has stored a position that needs these items no more.
     Stored { id: LedgerId, number: u64, topics: Vec<Topic> },
+    /// [`Follow`](Self::Follow), for a ledger whose values are from another cluster.
+    Bring { id: LedgerId, former: LedgerId, prefixes: Vec<Vec<u8>> },
+    /// Raises [`Feed::aged`].
+    Aged(Vec<(Topic, Progress)>),
+    /// Asks for a barrier at this version or a later one, after which a ledger can scan.
+    Settle(MapVersion),
 }
 
 impl Feed {
     #[inline]
     pub fn follows(&self, key: &[u8]) -> bool {
         !self.ledgers.is_empty() && self.prefixes().any(|prefix| key.starts_with(prefix))
-    }
-
-    /// Whether a ledger may have a value for the key that the cluster has lost.
-    #[inline]
-    pub fn awaits_restore(&self, key: &[u8]) -> bool {
-        self.unrestored.iter().any(|prefix| key.starts_with(prefix)) && !self.has_restored(key)
     }
 
     pub fn has_restored(&self, key: &[u8]) -> bool {
@@ -116,10 +119,14 @@ impl Feed {
     pub(crate) fn change(&mut self, change: FeedChange) {
         match change {
             FeedChange::Ledger(id, row) => set(&mut self.ledgers, id, row),
-            FeedChange::Item(topic, row) => set(&mut self.items, topic, row),
+            FeedChange::Item(topic, row) => {
+ if row.is_none() { self.aged.remove(&topic); }
+ set(&mut self.items, topic, row);
+}
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
             FeedChange::Restored(all) => self.restored = all,
-            FeedChange::Unrestored(all) => self.unrestored = all,
+            FeedChange::Restores(all) => self.restores = all,
+FeedChange::Aged(topic, progress) => drop(self.aged.insert(topic, progress)),
         }
     }
 }

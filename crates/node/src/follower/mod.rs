@@ -7,15 +7,15 @@
 mod segment;
 mod source;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
 use hotshard_format::feed::{Page, Position};
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::Moment;
-use hotshard_map::{FeedProposal, Proposal, Topic};
+use hotshard_format::time::{Moment, Uptime};
+use hotshard_map::{FeedProposal, Proposal, Restores, Topic};
 
 use self::segment::Tracker;
 use self::source::Source;
@@ -25,21 +25,35 @@ use crate::pace::Every;
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);
 const DELIVERY_BYTES: usize = 16 << 20;
-/// For how long a page is sought that must be in the log. Its segment may not be listed yet, or its only
-/// replica may be on a silent server.
-const SEEK_FOR: Duration = Duration::from_secs(15);
 
 /// Why a ledger that is in the map cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum Gap {
-    #[error("segment {0} is lost or damaged in every replica")]
+    #[error("segment {0} is damaged in every replica")]
     Unreadable(SegmentId),
-    #[error("the end of a steward's log is lost")]
-    LostLog,
     #[error("a page is on no memory server within reach")]
     MissingPage,
     #[error("a copy of this ledger's folder is in use")]
     Twin,
+}
+
+/// Pages that went with both replicas of their segment. Those after them are still taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hole {
+    /// None is known to have been there for a second.
+    Fresh,
+    /// The ledger was behind.
+    Aged,
+}
+
+/// What comes before a stretch of the feed that has no gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Beginning {
+    /// The position has a new `since`, and the cluster took no write before that.
+    First,
+    /// It has a new `since`, and any number of changes may be missing.
+    Late,
+    After(Hole),
 }
 
 /// What a ledger is to store in one atomic step.
@@ -47,14 +61,17 @@ pub enum Gap {
 pub struct Delivery {
     /// If its number is that of the last one, nothing needs to be stored.
     pub position: Position,
-    /// The position has a new `since`. With `true`, the cluster took no write before that.
-    pub begins: Option<bool>,
+    pub begins: Option<Beginning>,
+    /// No page of this version or a later one is known to be missing.
+    pub whole_since: MapVersion,
     pub pages: Vec<Page>,
     /// As far as the map shows, it ends with all changes that were acknowledged by this time.
     pub complete: Moment,
     /// As the map has them.
     pub settled: MapVersion,
     pub last_forfeit: MapVersion,
+    pub uptime: Uptime,
+    pub restores: Restores,
 }
 
 /// Stores deliveries, one at a time.
@@ -73,6 +90,11 @@ pub struct Follower {
     /// The number that it started with. A former process may yet be heard to have stored that.
     first_number: u64,
     next_id: LedgerId,
+    /// The cluster that the ledger has values of, if it has any.
+    home: Option<u64>,
+    whole_since: MapVersion,
+    /// The stewards that have lost a segment with pages.
+    lossy: BTreeSet<Incarnation>,
     sources: BTreeMap<Incarnation, Source>,
     /// The items that the position needs no more.
     past: Vec<Topic>,
@@ -82,6 +104,7 @@ pub struct Follower {
     version: MapVersion,
     delivering: Every,
     proposing: Every,
+    settling: Every,
 }
 
 impl Follower {
@@ -98,8 +121,11 @@ impl Follower {
             prefixes,
             keeper,
             first_number: position.number,
+            whole_since: position.since.unwrap_or_default(),
             position,
             next_id,
+home: None,
+lossy: BTreeSet::new(),
             sources,
             past,
             complete,
@@ -107,7 +133,13 @@ impl Follower {
             version,
             delivering,
             proposing,
+            settling: Every::default(),
         }
+    }
+
+    /// For a ledger that has values of the cluster `home`, and was last delivered this `whole_since`.
+    pub fn with_past(self, home: Option<u64>, whole_since: MapVersion) -> Self {
+        Self { home, whole_since, ..self }
     }
 
     pub(crate) fn poll(&mut self, ctx: &mut Context) {
@@ -120,7 +152,9 @@ impl Follower {
             (None, since) => {
                 if self.keeper.has_stored() {
                     (self.position.since, self.position.number) = (since, self.position.number + 1);
-                    self.deliver(ctx, Some(ctx.map.shards.is_empty()), Vec::new());
+                    (self.home, self.whole_since) = (None, since.unwrap_or_default());
+let begins = if ctx.map.shards.is_empty() { Beginning::First } else { Beginning::Late };
+self.deliver(ctx, Some(begins), Vec::new());
                 }
             }
             (Some(since), listed) if listed == Some(since) => {
@@ -152,19 +186,26 @@ impl Follower {
 
     fn apply(&mut self, ctx: &mut Context) {
         if self.keeper.has_stored() && self.proposing.proposal_due(ctx.now) {
-            let (Position { id, former, .. }, prefixes) = (&self.position, self.prefixes.clone());
-            ctx.proposals.push(Proposal::Feed(FeedProposal::Follow {
-                id: *id,
-                former: *former,
-                prefixes,
+            let (Position { id, former, .. }, prefixes) = (self.position.clone(), self.prefixes.clone());
+            ctx.proposals.push(Proposal::Feed(match self.home {
+                Some(home) if home != self.position.cluster => FeedProposal::Bring { id, former, prefixes },
+                _ => FeedProposal::Follow { id, former, prefixes },
             }));
         }
     }
 
-    fn deliver(&mut self, ctx: &Context, begins: Option<bool>, pages: Vec<Page>) {
-        let (last_forfeit, settled) = (ctx.map.last_forfeit, ctx.map.globals.settled);
-        let (position, complete) = (self.position.clone(), self.complete);
-        self.keeper.store(Delivery { position, begins, pages, complete, settled, last_forfeit });
+    fn deliver(&mut self, ctx: &Context, begins: Option<Beginning>, pages: Vec<Page>) {
+        self.keeper.store(Delivery {
+            position: self.position.clone(),
+            begins,
+            whole_since: self.whole_since,
+            pages,
+            complete: self.complete,
+            settled: ctx.map.globals.settled,
+            last_forfeit: ctx.map.last_forfeit,
+            uptime: ctx.map.ageing.uptime,
+            restores: ctx.map.feed.restores.clone(),
+        });
     }
 
     fn follow(&mut self, ctx: &mut Context, since: MapVersion) -> Result<(), Gap> {
@@ -172,16 +213,17 @@ impl Follower {
             self.follow_map(ctx, since)?;
         }
         let is_new_life = std::mem::replace(&mut self.life, ctx.me) != ctx.me;
-        for source in self.sources.values_mut() {
+        for (writer, source) in &mut self.sources {
             if is_new_life {
                 source.segments.values_mut().for_each(Tracker::interrupt);
             }
             source.read(ctx)?;
-            let lacks = source.lacks_page() && ctx.holds_lease() && !is_new_life;
-            source.lacking = lacks.then(|| source.lacking.unwrap_or(ctx.now));
-            if source.lacking.is_some_and(|at| at + SEEK_FOR < source.read_until().min(ctx.now)) {
-                return Err(Gap::MissingPage);
-            }
+            self.lossy.extend(source.hole.map(|_| *writer));
+            let now = Some(ctx.now).filter(|_| ctx.holds_lease() && !is_new_life);
+            source.seek(now, self.lossy.contains(writer))?;
+        }
+        if ctx.map.globals.awaited < self.whole_since && self.settling.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::Settle(self.whole_since)));
         }
         if self.keeper.has_stored() {
             let is_known = ctx.map.feed.ledgers[&self.position.id].node == ctx.me;
@@ -208,7 +250,7 @@ impl Follower {
         for (topic, border) in ctx.map.feed.items_for(self.position.id) {
             let source =
                 self.sources.entry(topic.writer).or_insert_with(|| source_of(topic.writer));
-            border.map_or(Ok(()), |border| source.note_border(border))?;
+            border.into_iter().for_each(|border| source.note_border(border));
             if let Some(segment) = topic.segment {
                 let new = || {
                     Tracker::new(Address { segment, born: topic.version, offset: 0 }, self.complete)
@@ -230,22 +272,28 @@ impl Follower {
             .filter(|(it, border)| was_past(it) || self.sources[&it.writer].is_past(it, *border));
         let past = Vec::from_iter(past.map(|(topic, _)| topic));
         let lets_go = !past.iter().all(was_past);
-        self.position.number += u64::from(lets_go || !pages.is_empty());
+        let hole = self.sources.values_mut().filter_map(|source| source.hole.take()).max();
+        if hole.is_some() {
+            self.whole_since = ctx.map.version.next();
+        }
+        self.position.number += u64::from(lets_go || hole.is_some() || !pages.is_empty());
         self.past = past;
         let next = &mut self.position.next;
         next.extend(
             self.sources.iter().filter_map(|(writer, source)| Some((*writer, source.next?))),
         );
-        next.retain(|writer, _| {
+        let may_come = |writer: &Incarnation| {
             self.sources.contains_key(writer)
                 || ctx.map.members.contains_key(writer)
                 || ctx.map.recoveries.contains_key(writer)
-        });
+        };
+        next.retain(|writer, _| may_come(writer));
+        self.lossy.retain(may_come);
         if ctx.holds_lease() {
             self.complete =
                 self.sources.values().map(Source::taken_until).fold(ctx.now, Moment::min);
         }
-        self.deliver(ctx, None, pages);
+        self.deliver(ctx, hole.map(Beginning::After), pages);
     }
 
     /// No page of a border's version or a later one is taken until that border is past. The pages that

@@ -49,13 +49,15 @@ pub struct Tracker {
     pub pages: u64,
     /// The bytes of its pages that are read and not yet taken.
     pub waiting: usize,
+    /// Both replicas are gone, so it has given all that it ever will.
+    pub is_lost: bool,
 }
 
 impl Tracker {
     pub fn new(at: Address, complete: Moment) -> Self {
         let (step, read) =
             (Step::Resting { until: complete, searches: false }, (complete, Life::Open));
-        Self { at, step, began: read, read, pages: 0, waiting: 0 }
+        Self { at, step, began: read, read, pages: 0, waiting: 0, is_lost: false }
     }
 
     pub fn is_resting(&self) -> bool {
@@ -112,6 +114,11 @@ impl Tracker {
             ctx.pool.send(server, &read, Purpose::Log(reply.clone())).then_some((server, reply))
         });
         Step::Asking(asked.collect())
+    }
+
+    pub fn give_up(&mut self) {
+        self.interrupt();
+        (self.is_lost, self.read.1) = (true, Life::Orphaned);
     }
 
     /// Gives up the reads under way, whose links are gone.

@@ -1,6 +1,7 @@
 //! One steward's feed: its pages, put in order and held until it is known which of their groups count.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hotshard_format::batch::{Entry, Stored};
 use hotshard_format::feed::{Page, Part, Progress};
@@ -9,7 +10,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_map::{Border, SegmentState, Topic};
 
-use super::Gap;
+use super::{Gap, Hole};
 use super::segment::{Life, Tracker};
 use crate::context::Context;
 
@@ -17,6 +18,11 @@ use crate::context::Context;
 /// One bound for all segments would let later pages crowd out those that come next.
 const MOST_WAITING: usize = 4 << 20;
 const SEGMENTS_AT_ONCE: usize = 3;
+/// For how long a page is sought that must be in the log. Its segment may not be listed yet, or its only
+/// replica may be on a silent server.
+const SEEK_FOR: Duration = Duration::from_secs(15);
+/// The same, where a lost segment explains it.
+const SEEK_LOST_FOR: Duration = Duration::from_millis(500);
 
 struct Waiting {
     segment: Topic,
@@ -43,7 +49,9 @@ pub struct Source {
     known: Progress,
     pub segments: BTreeMap<Topic, Tracker>,
     /// Since when it has lacked the next page.
-    pub lacking: Option<Moment>,
+    lacking: Option<Moment>,
+    /// It has passed over lost pages since the last delivery.
+    pub hole: Option<Hole>,
 }
 
 impl Source {
@@ -51,15 +59,17 @@ impl Source {
         Self { since, next, ..Self::default() }
     }
 
-    pub fn note_border(&mut self, border: Border) -> Result<(), Gap> {
+    pub fn note_border(&mut self, border: Border) {
         let progress = match border {
             Border::Move(progress) => progress,
             Border::End(progress) => *self.end.insert(progress),
-            Border::Lost => return Err(Gap::LostLog),
+            Border::Lost => {
+                self.hole = self.hole.max(self.end.is_none().then_some(Hole::Fresh));
+                *self.end.insert(self.known)
+            }
         };
         self.known = self.known.max(progress);
         self.committed = self.committed.max(progress.committed);
-        Ok(())
     }
 
     pub fn read(&mut self, ctx: &mut Context) -> Result<(), Gap> {
@@ -68,7 +78,15 @@ impl Source {
             let life = self.life(ctx, topic);
             // A server that was silent may be back with the page.
             let is_over = life != Life::Open && tracker.read.1 == life;
-            if is_over && !(life == Life::Orphaned && self.lacks_page()) {
+            if tracker.is_lost || is_over && !(life == Life::Orphaned && self.lacks_page()) {
+                continue;
+            }
+            let row = topic.segment.and_then(|id| ctx.map.log_segment(id));
+            if row.is_some_and(|row| row.replicas.is_empty()) {
+                let is_unread = |aged: &Progress| !self.has_reached(*aged) && tracker.pages < aged.pages;
+                let was_behind = ctx.map.feed.aged.get(topic).is_some_and(is_unread);
+                self.hole = self.hole.max(Some(if was_behind { Hole::Aged } else { Hole::Fresh }));
+                tracker.give_up();
                 continue;
             }
             while (tracker.waiting < MOST_WAITING || self.first_decided().is_none())
@@ -83,6 +101,18 @@ impl Source {
             }
         }
         self.segments = segments;
+        Ok(())
+    }
+
+    /// Once the next page has been sought for long enough, goes on after it if it `may_be_lost`.
+    pub fn seek(&mut self, now: Option<Moment>, may_be_lost: bool) -> Result<(), Gap> {
+        self.lacking = now.filter(|_| self.lacks_page()).map(|now| self.lacking.unwrap_or(now));
+        let patience = if may_be_lost { SEEK_LOST_FOR } else { SEEK_FOR };
+        if self.lacking.zip(now).is_some_and(|(at, now)| at + patience < self.read_until().min(now)) {
+            may_be_lost.then_some(()).ok_or(Gap::MissingPage)?;
+            self.next = Some(self.waiting.keys().next().copied().unwrap_or(self.known.pages));
+            (self.lacking, self.hole) = (None, self.hole.max(Some(Hole::Fresh)));
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use hotshard_map::Space;
 use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
-use super::restoring::is_restoring;
+use super::restoring::restoring;
 use super::search::Search;
 use super::{
     Histories, Ids, forgetting_time, lost_until, most_in_list, most_recent, remember_until,
@@ -90,11 +90,19 @@ impl<'a> Gate<'a> {
         let own = || write.steps().iter().flat_map(Write::sought_ids);
         let (count, most) = (own().count(), most_recent(&ctx.map.settings));
         recent.receipt = None;
+        let head = restoring(write);
+        if head.is_some_and(|it| !ctx.map.feed.restores.is_restoring(it.run, self.key)) {
+            return Passage::Refuse(Error::DataLoss);
+        }
         if count == 0 {
             return Passage::Apply;
         }
-        self.is_restoring = is_restoring(write);
+        self.is_restoring = head.is_some();
         let were_lost = recent.chunks().are_lost();
+        if were_lost && head.is_some_and(|it| it.lacks_ids) {
+            // The key takes none of the list's ids, and goes on refusing all.
+            return Passage::Apply;
+        }
         if were_lost {
             // A record that was damaged since has a later mark.
             let is_accepted =
@@ -112,8 +120,8 @@ impl<'a> Gate<'a> {
         }
         let most = most.max(count + 1);
         let unknown = if were_lost { None } else { self.check_chunks(ctx, own(), recent, ids) };
-        if let Write::Restoring { up_to: Some(last) } = &write.steps()[0] {
-            recent.receipt = self.receipt(ctx, Seen::all_in(last)[0], recent);
+        if let Some(last) = head.and_then(|it| it.up_to) {
+            recent.receipt = self.receipt(ctx, Seen::all_in(&last)[0], recent);
         }
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);

@@ -33,7 +33,7 @@ use self::history::History;
 pub use self::history::Need;
 use self::ration::Ration;
 pub use self::recent::Recent;
-pub use self::restoring::unless_it_foils_a_restore;
+pub use self::restoring::under_guard;
 use self::search::Search;
 use crate::context::Context;
 use crate::pace::Every;

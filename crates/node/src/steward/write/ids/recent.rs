@@ -65,9 +65,19 @@ impl Recent {
         self.set_chunks(Chunks::new(unused..unused + 1, 0, self.chunks().until()));
     }
 
-    /// Adds an id unless it is known, and says whether it did.
+    /// Gives an id its first reply, and says whether that was news. A new cluster that knew of no ledger may
+    /// have given a repeat another one.
     pub fn restore(&mut self, seen: Seen) -> bool {
-        self.find(seen.id()).is_none().then(|| self.push(seen)).is_some()
+        let Some(known) = self.find(seen.id()) else {
+            self.push(seen);
+            return true;
+        };
+        let differs = known.kept_until(Until::NEVER) != seen.kept_until(Until::NEVER);
+        let place = differs.then(|| self.list().iter().position(|it| *it == known)).flatten();
+        let Some(place) = place else { return false };
+        self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()].copy_from_slice(seen.as_bytes());
+        self.recall(seen);
+        true
     }
 
     /// Says whether there was one to add.

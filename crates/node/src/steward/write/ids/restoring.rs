@@ -1,57 +1,81 @@
-//! Keeps a ledger's keys fit to be restored, from when a loss is accepted until they are.
+//! Decides what a key takes while it has a [`Guard`].
 //!
-//! A restore takes an absent key for a lost one, and any other for a newer one. So meanwhile no write may
-//! build on a key's absence, and none may make a key absent. Afterwards they may, so a restore that
-//! comes later than the first one's end leaves an absent key alone.
+//! Such a key is *awaited* if nothing shows what it holds. Whatever removes its value meanwhile leaves a
+//! tombstone that says so, and that stays for as long as the guard. So a restore stores a value only for an
+//! awaited key, in one step with that check, and neither its age nor a repeat of it can undo anything.
 
-use hotshard_format::record::Role;
-use hotshard_format::write::{Condition, Error, Outcome, Write};
+use hotshard_format::feed::Op;
+use hotshard_format::time::Uptime;
+use hotshard_format::write::{Error, Outcome, Restoring, Write};
+use hotshard_map::Guard;
 
+use super::remember_until;
 use crate::context::Context;
 use crate::steward::write::apply::{State, is_blind};
 
-pub fn is_restoring(write: &Write) -> bool {
-    matches!(write.steps().first(), Some(Write::Restoring { .. }))
-}
-
-/// A value that is to replace any other stays.
-#[cold]
-fn without_its_value(mut list: Write) -> Write {
-    if let Write::Atomic(steps) = &mut list
-        && let Some(last) = steps.last_mut()
-        && let Write::Put { condition, .. } | Write::PutHash { condition, .. } = last
-        && *condition == Condition::Absent
-    {
-        *last = Write::Describe;
-    }
-    list
-}
-
-/// Lets `apply` apply the write, and takes it back if it turns out to be one of those.
 #[inline]
-pub fn unless_it_foils_a_restore<'a>(
+pub fn restoring(write: &Write) -> Option<Restoring> {
+    if let Some(Write::Restoring(head)) = write.steps().first() { Some(*head) } else { None }
+}
+
+/// Lets `apply` apply as much of the write as the key's guard allows.
+#[inline]
+pub fn under_guard<'a>(
     ctx: &Context,
     (key, state): (&[u8], &mut State<'a>),
     write: Write,
     apply: impl FnOnce(&mut State<'a>, Write) -> Result<Outcome, Error>,
 ) -> Result<Outcome, Error> {
-    if is_restoring(&write) {
-        let is_late = ctx.map.feed.has_restored(key);
-        return apply(state, if is_late { without_its_value(write) } else { write });
-    }
-    if !ctx.map.feed.awaits_restore(key) {
+    let Some(guard) = ctx.map.feed.restores.guard(key).filter(|_| !write.only_reads()) else {
         return apply(state, write);
+    };
+    if let Some(head) = restoring(&write) {
+        return restore(ctx, (head, guard), state, write, apply);
     }
-    let exists = |state: &State<'_>| state.record(key).is_some_and(|it| it.role == Role::Value);
-    let (before, has_ground) = (state.clone(), is_blind(&write) || exists(state));
-    state.changed = false;
-    let result = apply(state, write);
-    state.work += before.value_length() + before.ids.as_bytes().len();
-    if state.changed && !(has_ground && exists(state)) {
-        let work = std::mem::replace(state, before).work;
-        state.work = work;
-        return Err(Error::DataLoss);
+    let is_whole = |step: &Write| is_blind(step) || *step == Write::Delete { return_old: false };
+    let mut changes = write.steps().iter().filter(|step| !step.only_reads());
+    let is_allowed = match guard {
+        Guard::Lost => state.known.is_some() || changes.next().is_some_and(is_whole),
+        Guard::Foreign => changes.all(is_whole),
+        Guard::Replaced => false,
+    };
+    let outcome = if is_allowed { apply(state, write)? } else { return Err(Error::DataLoss) };
+    state.changed |= state.known.replace(remember_until(ctx)).is_none();
+    Ok(outcome)
+}
+
+/// The list has the key's ids, and at its end perhaps the value.
+#[cold]
+fn restore<'a>(
+    ctx: &Context,
+    (head, guard): (Restoring, Guard),
+    state: &mut State<'a>,
+    list: Write,
+    apply: impl FnOnce(&mut State<'a>, Write) -> Result<Outcome, Error>,
+) -> Result<Outcome, Error> {
+    let Write::Atomic(mut steps) = list else { return apply(state, list) };
+    let takes_value = state.known.is_none() || guard == Guard::Replaced;
+    let is_value = |step: &Write| is_blind(step) || matches!(step, Write::Delete { .. });
+    if let Some(value) = steps.last_mut().filter(|step| !takes_value && is_value(step)) {
+        *value = Write::Describe;
     }
-    state.changed |= before.changed;
-    result
+    let stores = steps.last().is_some_and(is_value);
+    let has_own_ids = !takes_value && guard == Guard::Lost && !state.ids.chunks().are_lost();
+    let lacks_ids = head.lacks_ids && !has_own_ids;
+    if lacks_ids {
+        steps.retain(|step| !matches!(step, Write::Remember(_)));
+    }
+    let outcome = apply(state, Write::Atomic(steps))?;
+    if lacks_ids {
+        // No restore makes up for a loss that is later than the accepted one.
+        state.ids.lose(ctx, Uptime(ctx.map.ageing.uptime.0 + 1));
+        state.changed = true;
+    }
+    if stores {
+        state.known = Some(remember_until(ctx));
+    }
+    for (holds, what) in [(stores, Restoring::STORED), (lacks_ids, Restoring::LACKING)] {
+        state.notes.iter_mut().filter(|_| holds).for_each(|notes| notes.add(Op::Remember, what));
+    }
+    Ok(outcome)
 }

@@ -1,6 +1,8 @@
 //! Keeps the [feed](hotshard_map::Feed) for the ledgers, in room that nothing else needs.
 
-use hotshard_format::feed::{Progress, Selection};
+mod restores;
+
+use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
@@ -24,6 +26,25 @@ impl State {
         match proposal {
             FeedProposal::Follow { id, former, prefixes } => {
                 self.follow(from, id, former, prefixes)
+            }
+            FeedProposal::Bring { id, former, prefixes } => {
+                if self.is_new_ledger(id) {
+                    self.await_foreign(prefixes.clone());
+                    self.follow(from, id, former, prefixes);
+                }
+            }
+            FeedProposal::Aged(all) => {
+                for (topic, progress) in all {
+                    let feed = &self.map.feed;
+                    if feed.items.contains_key(&topic) && feed.aged.get(&topic) < Some(&progress) {
+                        self.change(Change::Feed(FeedChange::Aged(topic, progress)));
+                    }
+                }
+            }
+            FeedProposal::Settle(version) => {
+                if self.map.globals.awaited < version {
+                    self.barrier();
+                }
             }
             FeedProposal::List(topics) => {
                 for topic in topics {
@@ -53,6 +74,12 @@ impl State {
         topic.segment.is_some_and(|id| self.segment_is(id, topic.version, open))
     }
 
+    /// A repeat of its proposal may come after that for one of the ledger's next ids.
+    fn is_new_ledger(&self, id: LedgerId) -> bool {
+        let later = id..=LedgerId(id.0.saturating_add(IDS_OF_A_PROCESS));
+        self.map.feed.ledgers.range(later).next().is_none()
+    }
+
     fn follow(
         &mut self,
         node: Incarnation,
@@ -60,9 +87,7 @@ impl State {
         former: LedgerId,
         prefixes: Vec<Vec<u8>>,
     ) {
-        // A repeat of this proposal may come after that for one of the ledger's next ids.
-        let later = id..=LedgerId(id.0.saturating_add(IDS_OF_A_PROCESS));
-        if self.map.feed.ledgers.range(later).next().is_some() {
+        if !self.is_new_ledger(id) {
             return;
         }
         let has_past = former != LedgerId::default();
@@ -131,41 +156,6 @@ impl State {
         }
     }
 
-    pub(crate) fn is_newly_restored(&self, keys: &Selection, era_began: MapVersion) -> bool {
-        era_began == self.map.last_forfeit
-            && self.census.lost() == 0
-            && !self.map.feed.restored.contains(keys)
-    }
-
-    pub(super) fn note_restored(&mut self, keys: Selection, era_began: MapVersion) {
-        if self.is_newly_restored(&keys, era_began) {
-            let all = [&self.map.feed.restored[..], &[keys]].concat();
-            self.edit_unrestored(|left| left.retain(|prefix| !Selection::cover(&all, prefix)));
-            self.change(Change::Feed(FeedChange::Restored(all)));
-        }
-    }
-
-    pub(super) fn await_restore(&mut self) {
-        let followed = Vec::from_iter(self.map.feed.prefixes().cloned());
-        self.edit_unrestored(|all| all.extend(followed));
-    }
-
-    pub(super) fn edit_unrestored(&mut self, edit: impl FnOnce(&mut Vec<Vec<u8>>)) {
-        let mut all = self.map.feed.unrestored.clone();
-        edit(&mut all);
-        all.sort();
-        all.dedup();
-        if all != self.map.feed.unrestored {
-            self.change(Change::Feed(FeedChange::Unrestored(all)));
-        }
-    }
-
-    pub(super) fn forget_restored(&mut self) {
-        if !self.map.feed.restored.is_empty() {
-            self.change(Change::Feed(FeedChange::Restored(Vec::new())));
-        }
-    }
-
     fn item_of(&self, id: SegmentId) -> Option<&Item> {
         let version = self.map.log_segment(id)?.born;
         let first = Topic { version, writer: Incarnation(0), segment: None };
@@ -196,7 +186,10 @@ impl State {
     /// Drops the ledgers that are furthest behind, until the feed is in nobody's way.
     pub(super) fn bound_feed(&mut self) {
         while let Some(item) = self.item_in_the_way() {
-            item.readers.clone().into_iter().for_each(|id| self.drop_ledger(id));
+            for id in item.readers.clone() {
+ self.note_kept(self.map.feed.ledgers[&id].prefixes.clone());
+ self.drop_ledger(id);
+}
         }
     }
 

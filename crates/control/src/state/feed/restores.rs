@@ -1,0 +1,123 @@
+//! Guards the keys that a ledger can give back, from when they may be missing until a restore has ended.
+
+use hotshard_format::feed::Selection;
+use hotshard_format::ids::MapVersion;
+use hotshard_map::{Change, FeedChange, Guard, RestoreStep, Restores, Rules};
+
+use crate::state::State;
+
+impl State {
+    fn edit_restores(&mut self, edit: impl FnOnce(&mut Restores)) {
+        let mut restores = self.map.feed.restores.clone();
+        edit(&mut restores);
+        restores.kept.sort();
+        restores.kept.dedup();
+        if restores != self.map.feed.restores && !self.map.before(Rules::V0_5) {
+            self.change(Change::Feed(FeedChange::Restores(restores)));
+        }
+    }
+
+    fn raise_guard(&mut self, prefixes: Vec<Vec<u8>>, guard: Guard) {
+        if prefixes.is_empty() || self.map.before(Rules::V0_5) {
+            return;
+        }
+        let version = self.barrier();
+        self.edit_restores(|it| {
+            for prefix in prefixes {
+                let own = it.awaited.entry(prefix.clone()).or_insert(guard);
+                *own = guard.max(*own);
+                it.kept.push(prefix);
+            }
+            it.guarded = version;
+        });
+    }
+
+    /// A ledger that leaves the map still has its folder.
+    pub(super) fn note_kept(&mut self, prefixes: Vec<Vec<u8>>) {
+        self.edit_restores(|it| it.kept.extend(prefixes));
+    }
+
+    /// A ledger has come with the values of another cluster.
+    pub(super) fn await_foreign(&mut self, mut prefixes: Vec<Vec<u8>>) {
+        let kept = &self.map.feed.restores.kept;
+        prefixes.retain(|prefix| !kept.iter().any(|it| prefix.starts_with(it)));
+        self.raise_guard(prefixes, Guard::Foreign);
+    }
+
+    /// No run outlasts an accepted loss, but keys that are half replaced stay closed.
+    pub(in crate::state) fn await_restore(&mut self) {
+        self.edit_restores(|it| {
+            it.runs.retain(|run| run.guard == Guard::Replaced && !run.has_ended);
+            it.runs.iter_mut().for_each(|run| run.id = 0);
+        });
+        let feed = &self.map.feed;
+        self.raise_guard(feed.prefixes().chain(&feed.restores.kept).cloned().collect(), Guard::Lost);
+    }
+
+    /// Whether the step would change anything.
+    pub(crate) fn takes_restore_step(&self, step: &RestoreStep) -> bool {
+        let restores = &self.map.feed.restores;
+        let is_whole = self.census.lost() == 0 && !self.is_forfeiting();
+        match step {
+            RestoreStep::Begin(run, guarded) => {
+                is_whole && *guarded == restores.guarded && restores.run(run.id).is_none()
+            }
+            RestoreStep::End(id) => is_whole && restores.run(*id).is_some_and(|it| !it.has_ended),
+            RestoreStep::Forgo => !restores.awaited.is_empty(),
+        }
+    }
+
+    pub(in crate::state) fn restore_step(&mut self, step: RestoreStep) {
+        if !self.takes_restore_step(&step) {
+            return;
+        }
+        self.barrier();
+        match step {
+            RestoreStep::Begin(run, _) => {
+                if self.map.feed.restores.guard_of_any(&run.keys) < Some(run.guard) {
+                    // The other parts of those prefixes wait too, but nothing replaces them yet.
+                    self.raise_guard(run.keys.prefixes.clone(), run.guard.min(Guard::Foreign));
+                }
+                self.edit_restores(|it| {
+                    it.runs.retain(|other| other.keys != run.keys);
+                    // The last run of a key counts, and only one that replaces reopens what has ended.
+                    let ended = it.runs.iter().position(|other| other.has_ended);
+                    let at = ended.filter(|_| run.guard != Guard::Replaced);
+                    it.runs.insert(at.unwrap_or(it.runs.len()), run);
+                });
+            }
+            RestoreStep::End(id) => {
+                self.edit_restores(|it| {
+                    let mut ended = Vec::from_iter(it.runs.extract_if(.., |run| run.id == id));
+                    ended.iter_mut().for_each(|run| run.has_ended = true);
+                    it.runs.extend(ended);
+                    if it.runs.iter().all(|run| run.has_ended) {
+                        let ended = it.ended();
+                        it.awaited.retain(|prefix, _| !Selection::cover(&ended, prefix));
+                    }
+                });
+                if let Some(run) = self.map.feed.restores.run(id) {
+                    self.note_restored(run.keys.clone(), self.map.last_forfeit);
+                }
+            }
+            RestoreStep::Forgo => self.edit_restores(|it| {
+                let given_up = std::mem::take(&mut it.awaited);
+                it.kept.retain(|prefix| !given_up.contains_key(prefix));
+                it.runs.retain(|run| run.has_ended);
+            }),
+        }
+    }
+
+    pub(in crate::state) fn note_restored(&mut self, keys: Selection, era_began: MapVersion) {
+        let restored = &self.map.feed.restored;
+        if era_began == self.map.last_forfeit && self.census.lost() == 0 && !restored.contains(&keys) {
+            self.change(Change::Feed(FeedChange::Restored([&restored[..], &[keys]].concat())));
+        }
+    }
+
+    pub(in crate::state) fn forget_restored(&mut self) {
+        if !self.map.feed.restored.is_empty() {
+            self.change(Change::Feed(FeedChange::Restored(Vec::new())));
+        }
+    }
+}

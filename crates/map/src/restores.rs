@@ -1,0 +1,108 @@
+//! Which keys wait for a ledger's values, and which restores may give them those.
+
+use std::collections::BTreeMap;
+
+use hotshard_format::feed::Selection;
+use hotshard_format::ids::MapVersion;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restores {
+    /// The prefixes that wait, until all their keys are restored or an operator gives them up.
+    pub awaited: BTreeMap<Vec<u8>, Guard>,
+    /// Those that a folder has values of, although its ledger may not be in the map.
+    pub kept: Vec<Vec<u8>>,
+    /// The restores that have begun since a loss was last accepted.
+    pub runs: Vec<Run>,
+    /// The version that last made any key's guard stricter. It is a barrier.
+    pub guarded: MapVersion,
+}
+
+/// What clients may do to a key until it is restored. The strictest is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Guard {
+    /// It may have been lost. If it is absent, it can only be set or deleted.
+    Lost,
+    /// Its past is in another cluster, so that holds even if it exists.
+    Foreign,
+    /// Nothing, since a restore is overwriting it and may do so twice.
+    Replaced,
+}
+
+/// One run of `hotshard restore`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Random and not zero. Each of its writes has it, and applies only while the run is under way.
+    pub id: u64,
+    pub keys: Selection,
+    /// The identity of the ledger's folder.
+    pub folder: u64,
+    pub guard: Guard,
+    pub has_ended: bool,
+}
+
+/// What an operator's command asks of the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Begins a run in place of any other of those keys, if [`Restores::guarded`] is still this.
+    Begin(Run, MapVersion),
+    End(u64),
+    /// No key waits any more.
+    Forgo,
+}
+
+impl Restores {
+    #[inline]
+    pub fn guard(&self, key: &[u8]) -> Option<Guard> {
+        if self.awaited.is_empty() { None } else { self.find_guard(key) }
+    }
+
+    #[cold]
+    fn find_guard(&self, key: &[u8]) -> Option<Guard> {
+        match self.runs.iter().rfind(|run| run.keys.has(key)) {
+            Some(run) => (!run.has_ended).then_some(run.guard),
+            None => self.awaited.iter().filter(|it| key.starts_with(it.0)).map(|it| *it.1).max(),
+        }
+    }
+
+    /// The strictest guard that any of these keys may have.
+    pub fn guard_of_any(&self, keys: &Selection) -> Option<Guard> {
+        if let Some(run) = self.runs.iter().rfind(|run| run.keys == *keys) {
+            return (!run.has_ended).then_some(run.guard);
+        }
+        self.awaited.iter().filter(|it| meets(keys, it.0)).map(|it| *it.1).max()
+    }
+
+    /// Whether that run is the one that is restoring the key.
+    pub fn is_restoring(&self, id: u64, key: &[u8]) -> bool {
+        self.runs.iter().rfind(|run| run.keys.has(key)).is_some_and(|it| it.id == id && !it.has_ended)
+    }
+
+    pub fn run(&self, id: u64) -> Option<&Run> {
+        self.runs.iter().find(|run| run.id == id)
+    }
+
+    /// The runs that may have any of these keys.
+    pub fn runs_of_any(&self, keys: &Selection) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(|Run { keys: other, .. }| {
+            (other.part == keys.part || other.part.1 != keys.part.1)
+                && other.prefixes.iter().any(|prefix| meets(keys, prefix))
+        })
+    }
+
+    /// Whether runs that have ended have had all of these keys.
+    pub fn have_ended(&self, keys: &Selection) -> bool {
+        let ended = self.ended();
+        self.guard_of_any(keys).is_none()
+            && (ended.contains(keys) || keys.prefixes.iter().all(|it| Selection::cover(&ended, it)))
+    }
+
+    pub fn ended(&self) -> Vec<Selection> {
+        self.runs.iter().filter(|run| run.has_ended).map(|run| run.keys.clone()).collect()
+    }
+}
+
+/// Whether a key with the prefix may be among these.
+fn meets(keys: &Selection, prefix: &[u8]) -> bool {
+    keys.prefixes.iter().any(|own| own.starts_with(prefix) || prefix.starts_with(own))
+}
