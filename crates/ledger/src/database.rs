@@ -8,11 +8,12 @@ use anyhow::{Context, Result, ensure};
 use hotshard_format::encoding::append;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const FORMAT: u32 = 1;
+/// Format 2 has [`appended`] fields to the blocks and the head of the feed.
+const FORMAT: u32 = 2;
 pub const DAMAGED: &str = "the ledger's folder is damaged";
 
 /// Opens a database for writing. A new one gets this `table`, and this `head`.
@@ -33,7 +34,11 @@ pub fn create(path: &Path, table: &str, head: &impl Serialize) -> Result<Connect
             first.execute("INSERT INTO head VALUES (?)", [seal(b"", head)])?;
             first.commit()?;
         }
-        check_format(database)
+        let database = check_format(database)?;
+        if format_of(&database)? < FORMAT {
+            database.pragma_update(None, "user_version", FORMAT)?;
+        }
+        Ok(database)
     };
     create().with_context(|| format!("cannot open {}", path.display()))
 }
@@ -53,7 +58,7 @@ fn check_format(database: Connection) -> Result<Connection> {
     database.busy_timeout(Duration::from_secs(30))?;
     let format = format_of(&database)?;
     ensure!(format != 0, "{DAMAGED}: the file has no content");
-    ensure!(format == FORMAT, "it has format {format}, and this program reads format {FORMAT}");
+    ensure!(format <= FORMAT, "it has format {format}, and this program reads formats up to {FORMAT}");
     Ok(database)
 }
 
@@ -74,6 +79,11 @@ pub fn seal(key: &[u8], content: &impl Serialize) -> Vec<u8> {
     let checksum = xxh3_64_with_seed(&sealed[8..], xxh3_64(key));
     sealed[..8].copy_from_slice(&checksum.to_le_bytes());
     sealed
+}
+
+/// Reads a last field, before which format 1 ends.
+pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 pub fn checksum_of(sealed: &[u8]) -> u64 {

@@ -14,6 +14,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
+use crate::standing::{LEAST_SPAN, Standing};
 
 const FILE: &str = "feed.db";
 const TABLE: &str = "blocks (number INTEGER PRIMARY KEY, time INTEGER, body BLOB)";
@@ -23,7 +24,7 @@ const WITNESS: &str = "synced";
 /// At most this much more is deleted than is added in one commit, so that none takes long.
 const PRUNED_AT_ONCE: u64 = 16 << 20;
 
-/// Blocks are deleted once they pass either limit, and are folded.
+/// Blocks are deleted once they pass either limit, are folded, and have no id that may be repeated.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     pub age: Duration,
@@ -50,17 +51,45 @@ pub struct Head {
     pub scans: u64,
     pub blocks: Range<u64>,
     pub bytes: u64,
+    #[serde(deserialize_with = "database::appended")]
+    pub standing: Standing,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+impl Head {
+    fn read(database: &Connection) -> Result<Self> {
+        let mut head: Self = read_head(database)?;
+        if head.standing == Standing::default() {
+            head.standing = Standing::inherit(&head);
+        }
+        Ok(head)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Block {
     pub cluster: u64,
     pub time: UnixMillis,
     /// Changes may be missing before it.
     pub follows_gap: bool,
-    /// The version since which the feed has had no gap.
-    pub since: MapVersion,
     pub pages: Vec<Page>,
+    #[serde(deserialize_with = "database::appended")]
+    pub kept: Option<Kept>,
+}
+
+/// The ledger's [`Standing`] when it stored a block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub since: MapVersion,
+    pub clock: u64,
+    /// When all ids up to the block's may be forgotten, those in gaps too.
+    pub ids_until: u64,
+}
+
+impl Block {
+    /// One of format 1 counts as stored when the id clock began.
+    pub fn kept(&self, now: Standing) -> Kept {
+        self.kept.unwrap_or(Kept { since: now.whole_since.version, clock: 0, ids_until: LEAST_SPAN })
+    }
 }
 
 pub struct Reader(Connection);
@@ -74,25 +103,27 @@ impl Reader {
     }
 
     pub fn head(&self) -> Result<Head> {
-        read_head(&self.0)
+        Head::read(&self.0)
     }
 
     /// A block with its checksum, unless it has passed the retention.
     pub fn block(&self, number: u64) -> Result<Option<(Block, u64)>> {
         let read = || -> Result<_> {
-            let mut select = self.0.prepare_cached("SELECT body FROM blocks WHERE number = ?")?;
-            let sealed = select.query_row([number], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-            let Some(sealed) = sealed else {
-                ensure!(number < self.head()?.blocks.start, "{DAMAGED}: the block is missing");
-                return Ok(None);
-            };
-            Ok(Some((unseal(&number.to_le_bytes(), &sealed)?, checksum_of(&sealed))))
+            let block = read_block(&self.0, number)?;
+            ensure!(block.is_some() || number < self.head()?.blocks.start, "{DAMAGED}: the block is missing");
+            Ok(block)
         };
         read().with_context(|| format!("cannot read block {number} of {FILE}"))
     }
 }
 
-/// The witness is never synced, so after a power cut it may be old or missing.
+fn read_block(database: &Connection, number: u64) -> Result<Option<(Block, u64)>> {
+    let mut select = database.prepare_cached("SELECT body FROM blocks WHERE number = ?")?;
+    let sealed = select.query_row([number], |row| row.get::<_, Vec<u8>>(0)).optional()?;
+    sealed.map(|it| Ok((unseal(&number.to_le_bytes(), &it)?, checksum_of(&it)))).transpose()
+}
+
+/// An operator deletes the witness to give the last blocks up.
 fn witnessed(folder: &Path) -> u64 {
     unseal(b"", &fs::read(folder.join(WITNESS)).unwrap_or_default()).unwrap_or(0)
 }
@@ -113,6 +144,8 @@ pub struct Writer {
     /// As the next commit will store it, and as the last one did.
     pub head: Head,
     stored: Head,
+    /// The oldest block stays until the id clock shows this.
+    held_until: u64,
 }
 
 impl Writer {
@@ -128,18 +161,21 @@ impl Writer {
             scans,
             blocks,
             bytes,
+            standing: Standing::new(),
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
-        let stored: Head = read_head(&database)?;
+        let stored = Head::read(&database)?;
         check_witness(folder, witnessed(folder), &stored)?;
         let mut head = stored.clone();
         if head.selection != *selection {
             // With no cluster, the follower starts over.
             (head.selection, head.position.cluster) = (first.selection, 0);
+            head.standing.lapse();
         }
         let witness =
             File::options().write(true).create(true).truncate(false).open(folder.join(WITNESS))?;
-        Ok(Self { database, witness, head, stored })
+        File::open(folder)?.sync_all()?;
+        Ok(Self { database, witness, head, stored, held_until: 0 })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -151,12 +187,18 @@ impl Writer {
             insert.execute((head.blocks.end, block.time.0, &sealed))?;
             (head.blocks.end, head.bytes) = (head.blocks.end + 1, head.bytes + sealed.len() as u64);
         }
-        while head.blocks.start < folded && head.bytes + PRUNED_AT_ONCE > self.stored.bytes {
+        while head.blocks.start < folded && self.held_until <= head.standing.clock && head.bytes + PRUNED_AT_ONCE > self.stored.bytes {
             let mut select =
                 step.prepare_cached("SELECT time, length(body) FROM blocks WHERE number = ?")?;
             let oldest = select.query_row([head.blocks.start], |row| <(u64, u64)>::try_from(row));
             let (time, bytes) = oldest.context(DAMAGED)?;
             if head.bytes <= retention.bytes && !retention.is_over(UnixMillis(time), block.time) {
+                break;
+            }
+            // No restore can use a damaged one.
+            let block = read_block(&step, head.blocks.start).ok().flatten();
+            self.held_until = block.map_or(0, |(it, _)| it.kept(head.standing).ids_until);
+            if self.held_until > head.standing.clock {
                 break;
             }
             step.prepare_cached("DELETE FROM blocks WHERE number = ?")?
@@ -168,6 +210,7 @@ impl Writer {
             write_head(&step, head)?;
             step.commit()?;
             self.witness.write_all_at(&seal(b"", &head.blocks.end), 0)?;
+            self.witness.sync_data()?;
             self.stored.clone_from(head);
         }
         Ok(())

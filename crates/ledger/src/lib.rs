@@ -6,10 +6,12 @@
 
 mod database;
 mod feed;
+mod ids;
 mod lines;
 mod run;
 mod saved;
 mod scan;
+mod standing;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -18,6 +20,9 @@ mod values;
 pub use feed::Retention;
 pub use hotshard_format::feed::Selection;
 pub use run::{Ledger, Watch};
-pub use saved::{End, Id, Ids, Saved};
+pub use ids::{Id, Ids};
+pub use saved::{Last, Saved};
+pub use scan::Pages;
+pub use standing::Readiness;
 pub use tail::Tail;
 pub use values::{Present, Value};

@@ -1,7 +1,7 @@
 //! The running ledger: one thread stores what the node delivers, and another keeps the values.
 
-use std::fs::{DirBuilder, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,15 +13,17 @@ use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Config, Store, Trouble};
 use hotshard_format::feed::{Group, Page};
 use hotshard_format::ids::MapVersion;
+use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::Moment;
 use hotshard_link::{clock, random};
 use hotshard_metrics::{Samples, Subject};
-use hotshard_node::{Delivery, Follower, Keeper};
+use hotshard_node::{Beginning, Delivery, Follower, Keeper};
 use parking_lot::Mutex;
 
 use crate::Selection;
 use crate::feed::{Block, Reader, Retention, Writer};
 use crate::scan::{Need, Scan};
+use crate::standing::Timing;
 use crate::values::{Present, Stamp, Values};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -58,6 +60,8 @@ struct State {
     started: Moment,
     complete: Moment,
     need: Option<Need>,
+    /// It needs a scan, even if that cannot begin yet.
+    has_lapsed: bool,
     scanned: Stamp,
     scans: u64,
     folded: u64,
@@ -95,16 +99,23 @@ impl Ledger {
         config: Config,
     ) -> Result<Self> {
         let _lock = lock(folder).with_context(|| format!("cannot use {}", folder.display()))?;
-        let writer = Writer::open(folder, &selection)?;
+        let mut writer = Writer::open(folder, &selection)?;
         let reader = Reader::open(folder)?;
-        let values = Values::create(folder, &reader)?;
+        let mut values = Values::create(folder, &reader)?;
+        if values.head.folded > writer.head.blocks.end {
+            writer.head.standing.give_up_ids();
+            writer.commit(Block::default(), retention, 0)?;
+            values.rewind(writer.head.blocks.end)?;
+        }
+        values.fold(&reader)?;
         let (watch, (sender, deliveries)) = (Watch::default(), mpsc::channel());
         let (started, gaps, bytes) = (clock::now().moment, writer.head.gaps, writer.head.bytes);
         *watch.0.state.lock() = State { started, gaps, bytes, ..State::default() };
         let (position, keeper) =
             (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
+        let Stamp { cluster, version } = writer.head.standing.whole_since;
         let follower =
-            Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random()));
+            Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random())).with_past((!values.is_empty()).then_some(cluster), version);
         let store = Store::join_with(config, Some(follower))?;
         Ok(Self { store, deliveries, writer, reader, values, retention, watch, _lock })
     }
@@ -136,6 +147,11 @@ impl Ledger {
 
 fn lock(folder: &Path) -> Result<File> {
     DirBuilder::new().recursive(true).mode(0o750).create(folder)?;
+    let mode = fs::metadata(folder)?.permissions().mode();
+    if mode & 0o007 != 0 {
+        fs::set_permissions(folder, Permissions::from_mode(mode & !0o007))
+            .context("every user can enter it; give it to this user, or run `chmod o=` on it")?;
+    }
     // A new folder must outlive a power cut too. A parent that cannot be read was not made here.
     File::open(folder.join("..")).map_or(Ok(()), |parent| parent.sync_all())?;
     let lock = File::open(folder)?;
@@ -164,6 +180,7 @@ impl Parts<'_> {
     ) -> Result<()> {
         // What was acknowledged before the request to stop is still stored, if that takes only a moment.
         let mut stopped = Moment::NEVER;
+let mut timing = Timing::new();
         loop {
             let now = clock::now().moment;
             if self.stop.load(Ordering::Relaxed) || has_ended() {
@@ -178,61 +195,64 @@ impl Parts<'_> {
                 "the coordinators now run another cluster; start the ledger again to follow it"
             );
             if let Ok(delivery) = deliveries.recv_timeout(POLL) {
-                self.store_one(delivery, writer).context("cannot store the feed")?;
+                self.store_one(delivery, writer, &mut timing).context("cannot store the feed")?;
                 self.shared.is_storing.store(false, Ordering::SeqCst);
             }
         }
     }
 
-    fn store_one(self, delivery: Delivery, writer: &mut Writer) -> Result<()> {
-        let Delivery { position, begins, mut pages, complete, settled, last_forfeit } = delivery;
-        let (cluster, since) = (position.cluster, position.since);
-        let changes: u64 = pages.iter_mut().map(|page| self.sift(page)).sum();
+    fn store_one(self, delivery: Delivery, writer: &mut Writer, timing: &mut Timing) -> Result<()> {
+        let Delivery { position, begins, mut pages, complete, settled, restores, .. } = delivery;
+        let (cluster, follows) = (position.cluster, position.since.is_some());
+        let since = Stamp { cluster, version: delivery.whole_since };
+        let (mut changes, mut latest) = (0, None);
+        pages.iter_mut().for_each(|page| self.sift(page, (&mut changes, &mut latest)));
         pages.retain(|page| !page.groups.is_empty());
-        let follows_gap = begins.is_some_and(|is_whole| !is_whole || writer.head.blocks.end > 0);
-        if follows_gap && position.former != Default::default() {
-            writer.head.gaps += 1;
-            tracing::warn!("the feed has a gap: some changes could not be kept for this ledger");
+        let State { folded, scans, scanned, .. } = *self.shared.state.lock();
+        let (head, is_awaited) = (&mut writer.head, restores.guard_of_any(self.selection).is_some());
+        let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
+        if let Some(how) = begins {
+            if matches!(how, Beginning::After(_)) || follows_gap && position.former != Default::default() {
+                head.gaps += 1;
+                tracing::warn!("the feed has a gap: some changes could not be kept for this ledger");
+            }
+            head.is_whole = !follows_gap;
+            head.standing.begin((how, since), scanned, is_awaited);
         }
-        writer.head.position = position;
-        writer.head.is_whole = begins.unwrap_or(writer.head.is_whole);
-        let State { folded, scans, .. } = *self.shared.state.lock();
-        writer.head.scans = writer.head.scans.max(scans);
-        writer.commit(
-            Block {
-                cluster,
-                time: clock::now().wall,
-                follows_gap,
-                since: since.unwrap_or_default(),
-                pages,
-            },
-            self.retention,
-            folded,
-        )?;
+        (head.position, head.scans) = (position, head.scans.max(scans));
+        let guarded = Some(restores.guarded).filter(|it| follows && *it <= settled);
+        timing.advance(&mut head.standing, guarded, complete);
+        let now = Until::after(delivery.uptime, Duration::ZERO).as_expiry();
+        let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(now.0)));
+        let kept = Some(head.standing.keep(left, follows_gap));
+        let block = Block { cluster, time: clock::now().wall, follows_gap, pages, kept };
+        writer.commit(block, self.retention, folded)?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
-        let since = since.filter(|since| is_whole || *since <= settled);
-        state.need = since.and_then(|since| {
-            let from = if is_whole { last_forfeit } else { since.max(last_forfeit) };
-            let [since, from] = [since, from].map(|version| Stamp { cluster, version });
-            (from.version > MapVersion(0)).then_some(Need { since, from })
-        });
-        (state.follows, state.complete) = (since.is_some(), state.complete.max(complete));
+        let version = delivery.last_forfeit.max(if is_whole { MapVersion(0) } else { since.version });
+        // Until the keys are restored, what the cluster holds must not replace their values.
+        let may_scan = follows && !is_awaited && (is_whole || since.version <= settled);
+        let (from, is_restored) = (Stamp { cluster, version }, restores.have_ended(self.selection));
+        state.need = (may_scan && version > MapVersion(0)).then_some(Need { since, from, is_restored });
+        state.has_lapsed = !is_awaited && writer.head.standing.has_lapsed(scanned);
+        (state.follows, state.complete) = (follows, state.complete.max(complete));
         (state.changes, state.gaps) = (state.changes + changes, writer.head.gaps);
         state.bytes = writer.head.bytes;
         Ok(())
     }
 
-    /// Takes out what is there only for other ledgers, and counts the changes that are left.
-    fn sift(self, page: &mut Page) -> u64 {
-        let (mut own, mut changes) = (Vec::with_capacity(page.groups.len()), 0);
+    /// Takes out what is there only for other ledgers. Of the rest, it counts the changes and finds the ids' end.
+    fn sift(self, page: &mut Page, (changes, latest): (&mut u64, &mut Option<Until>)) {
+        let mut own = Vec::with_capacity(page.groups.len());
         for (group, bytes) in Group::all_in(&page.groups).filter(|it| self.selection.has(it.0.key))
         {
             own.extend_from_slice(bytes);
-            changes += group.notes().filter(|note| note.is_change()).count() as u64;
+            for note in group.notes() {
+                *changes += u64::from(note.is_change());
+                *latest = Seen::all_in(note.ended.seen).last().map(Seen::until).max(*latest);
+            }
         }
         page.groups = own;
-        changes
     }
 
     fn keep_values(
@@ -311,7 +331,7 @@ impl Subject for Watch {
         samples.gauge(
             "ledger_scanning",
             "Whether the values await the end of a scan",
-            state.unmet_need().is_some(),
+            state.has_lapsed || state.unmet_need().is_some(),
         );
         samples.gauge(
             "ledger_feed_bytes",

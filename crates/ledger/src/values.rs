@@ -27,6 +27,9 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// That of a value which the cluster lost and did not get back. No cluster has this id.
+    pub const GIVEN_UP: Self = Self { cluster: 0, version: MapVersion(0) };
+
     pub fn has_reached(self, other: Self) -> bool {
         self.cluster == other.cluster && self.version >= other.version
     }
@@ -101,11 +104,17 @@ impl Values {
     pub fn create(folder: &Path, feed: &Reader) -> Result<Self> {
         let feed = feed.head()?;
         let first = Head { identity: feed.identity, ..Head::default() };
-        let mut values = Self::of(database::create(&folder.join(FILE), TABLE, &first)?, &feed)?;
-        // An operator may have given up the last blocks, whose numbers will be used again.
-        values.head.folded = values.head.folded.min(feed.blocks.end);
-        values.edit([], |_, _: ()| None)?;
-        Ok(values)
+        Self::of(database::create(&folder.join(FILE), TABLE, &first)?, &feed)
+    }
+
+    /// Goes on from an earlier block, after an operator has given up the later ones.
+    pub fn rewind(&mut self, end: u64) -> Result<()> {
+        self.head.folded = end;
+        self.edit([], |_, _: ()| None)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.head.sum == 0
     }
 
     /// Opens the values as they are now, whatever the ledger does later.

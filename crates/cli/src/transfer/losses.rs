@@ -6,7 +6,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use hotshard_control::{Progress, Request, Status};
 use hotshard_coordinator::admin::Client;
-use hotshard_ledger::Selection;
+use hotshard_format::ids::MapVersion;
+use hotshard_map::RestoreStep;
 
 use super::{Membership, PATIENCE, PAUSE};
 
@@ -27,16 +28,17 @@ impl Outset {
         Ok(status(&self.client)?.era == self.status.era)
     }
 
-    /// Lets all of these keys take ids again, even those that the ledger has never heard of.
-    pub fn report_restored(&self, keys: Selection) -> Result<()> {
-        let request = Request::Restored(keys, self.status.era_began);
+    /// Returns a version of the map that has taken the step, if any ever does.
+    pub fn take(&self, step: RestoreStep) -> Result<MapVersion> {
+        let request = Request::Restore(step);
         persist(|| {
             ensure!(
                 self.client.request(request.clone())? == Progress::Done,
                 "the map does not change"
             );
             Ok(())
-        })
+        })?;
+        Ok(status(&self.client)?.map_version)
     }
 
     /// Whether all that was stored since can be read, by what the servers show from now on.

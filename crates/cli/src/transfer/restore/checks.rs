@@ -1,0 +1,150 @@
+//! What must hold before a restore stores anything.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hotshard_client::Store;
+use hotshard_format::ids::MapVersion;
+use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
+use hotshard_map::{Guard, Map};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Args;
+use crate::transfer::PATIENCE;
+use crate::transfer::summary::plural;
+
+const LOOK: Duration = Duration::from_millis(100);
+/// A ledger that has just been started joins within this time.
+const STARTING: Duration = Duration::from_secs(5);
+const OR_STALE: &str = "to store its values all the same, which can undo spends and deletes, add --stale";
+
+pub struct Checks<'a> {
+    pub args: &'a Args,
+    pub store: &'a Store,
+    pub present: Present,
+}
+
+impl Checks<'_> {
+    /// The map, once it is at least this new.
+    pub fn map(&self, least: MapVersion) -> Result<Map> {
+        self.map_where(|map| map.version >= least)
+    }
+
+    pub fn map_where(&self, holds: impl Fn(&Map) -> bool) -> Result<Map> {
+        let began = Instant::now();
+        loop {
+            match self.store.with_map(Map::clone).filter(&holds) {
+                None if began.elapsed() < PATIENCE => thread::sleep(LOOK / 10),
+                map => return map.context("the cluster's map does not move on; see `hotshard status`"),
+            }
+        }
+    }
+
+    /// The guard that the keys get during this restore, or `None` if it has nothing to do.
+    pub fn guard(&self, saved: &Saved, map: &Map) -> Result<Option<Guard>> {
+        let (restores, keys) = (&map.feed.restores, &saved.selection);
+        if self.args.replace {
+            return Ok(Some(Guard::Replaced));
+        }
+        let guard = restores.guard_of_any(keys);
+        ensure!(guard != Some(Guard::Replaced), "a restore with --replace has not ended; run that again");
+        let mut others = restores.runs_of_any(keys).filter(|run| run.folder != saved.identity);
+        ensure!(
+            !others.any(|run| !run.has_ended || guard.is_none()),
+            "these keys have been given another ledger's values, which do not go with this one's ids; \
+             to overwrite them and all that was written since, add --replace"
+        );
+        if restores.have_ended(keys) {
+            return Ok(None);
+        }
+        if saved.cluster() != map.settings.cluster {
+            let is_kept = keys.prefixes.iter().any(|prefix| restores.kept.contains(prefix));
+            ensure!(
+                self.args.stale || guard == Some(Guard::Foreign) || !is_kept,
+                "this cluster has had these keys, and the ledger has not followed it; {OR_STALE}"
+            );
+            return Ok(Some(Guard::Foreign));
+        }
+        if guard.is_none() {
+            let mut has_any = false;
+            saved.each_value(self.present, |_, last| {
+                has_any |= matches!(last, Last::Earlier(Some(_)) | Last::GivenUp(_));
+            })?;
+            ensure!(self.args.stale || !has_any, "the ledger's keys were given up, and may have been written since; {OR_STALE}");
+            return Ok(has_any.then_some(Guard::Lost));
+        }
+        Ok(guard)
+    }
+
+    /// Waits until the folder has the changes that were made `before` that version.
+    pub fn await_ledger(&self, before: MapVersion) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match Readiness::of(&self.args.data, &self.map(before)?, before)? {
+                Readiness::Current => return Ok(()),
+                Readiness::CatchingUp if began.elapsed() < PATIENCE => {}
+                _ if self.args.stale => return Ok(()),
+                Readiness::Stopped if began.elapsed() < STARTING => {}
+                other => bail!(complaint(other)),
+            }
+            thread::sleep(LOOK);
+        }
+    }
+
+    /// Fails unless the folder has all changes so far, or is getting them.
+    pub fn expect_ledger(&self, map: &Map) -> Result<()> {
+        match Readiness::of(&self.args.data, map, map.version.next())? {
+            found @ (Readiness::Stopped | Readiness::Stale) if !self.args.stale => bail!(complaint(found)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The ledger's keys that the cluster has, each with a hash of its value.
+    pub fn live_keys(&self, saved: &Saved) -> Result<FxHashMap<Vec<u8>, u64>> {
+        let (mut pages, mut live) = (Pages::new(self.store.status().shards), FxHashMap::default());
+        let mut advanced = Instant::now();
+        while !pages.are_read() {
+            if pages.read(self.store, &saved.selection, |it| _ = live.insert(it.key, xxh3_64(&it.value))) {
+                advanced = Instant::now();
+            } else {
+                ensure!(advanced.elapsed() < PATIENCE, "the cluster cannot be scanned; see `hotshard status`");
+                thread::sleep(LOOK);
+            }
+        }
+        Ok(live)
+    }
+
+    /// Before a new cluster has heard of a ledger, its keys may be made from nothing or from an old dump.
+    pub fn refuse_rivals(&self, saved: &Saved) -> Result<()> {
+        let (live, mut rivals) = (self.live_keys(saved)?, 0);
+        if !live.is_empty() {
+            // A running ledger hears of each key that is set while it is guarded.
+            thread::sleep(Duration::from_secs(1));
+            Saved::open(&self.args.data)?.each_value(self.present, |key, last| {
+                if let (Last::Earlier(value), Some(hash)) = (last, live.get(key)) {
+                    rivals += u64::from(value.is_none_or(|it| xxh3_64(&it.bytes) != *hash));
+                }
+            })?;
+        }
+        ensure!(
+            rivals == 0,
+            "this cluster has other values for {} of the ledger's, which may come from an old dump or from a \
+             write that found nothing; add --replace to overwrite them, or --keep-live if they are right",
+            plural(rivals, "key")
+        );
+        Ok(())
+    }
+}
+
+fn complaint(readiness: Readiness) -> String {
+    match readiness {
+        Readiness::Stale => format!(
+            "the ledger's values may be out of date, since it was behind when data was lost, or its scan \
+             after a gap had not ended; use another ledger's folder, or {OR_STALE}"
+        ),
+        Readiness::Stopped => format!("the pool may have changes that the ledger has not read; start the ledger, or {OR_STALE}"),
+        _ => "the ledger is still catching up; run this again when it has, with the folder that it runs on".to_owned(),
+    }
+}

@@ -1,0 +1,138 @@
+//! Finds the ids that may still be repeated, and the keys whose values may have been charged by others.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use hotshard_format::feed::{Group, Note, Op};
+use hotshard_format::seen::Seen;
+use hotshard_format::time::UnixMillis;
+use hotshard_format::write::Restoring;
+
+use crate::feed::{Block, Reader};
+use crate::standing::{LEAST_SPAN, SLACK, Standing};
+use crate::values::{Present, Stamp};
+
+/// An id with its reply, as a key has it.
+pub type Id = [u8; size_of::<Seen>()];
+
+/// One key's recent ids.
+#[derive(Default)]
+pub struct Ids {
+    /// The newest first.
+    pub all: Vec<Id>,
+    /// The newest one before which none can be missing.
+    pub whole_to: Option<Id>,
+    /// Its value may have been charged by others, which can still be repeated.
+    pub lack_some: bool,
+}
+
+/// One key, as the feed is read backwards.
+#[derive(Default)]
+struct Trail {
+    ids: Ids,
+    /// How many gaps are later than its last change.
+    gaps_after: Option<usize>,
+    /// Whether its oldest change so far made it anew, so that nothing earlier shows in its value.
+    is_anew: Option<bool>,
+    /// A restore gave it its value, so of the earlier ids only those count that were given back.
+    is_restored: bool,
+}
+
+/// The last ids from before the present era.
+#[derive(Default)]
+pub struct Recent {
+    trails: HashMap<Vec<u8>, Trail>,
+    /// The ends of the gaps that may hide ids.
+    gaps: Vec<Stamp>,
+    all_lack_some: bool,
+    /// When the last change was made.
+    pub time: Option<UnixMillis>,
+}
+
+impl Recent {
+    /// Reads the blocks before `end`. Those of format 1 do not say how long their ids last, so `span` does.
+    pub fn read((feed, end): (&Reader, u64), standing: Standing, present: Present, span: Duration) -> Result<Self> {
+        let all_lack_some = standing.clock < standing.lacks_ids_until;
+        let mut recent = Self { all_lack_some, ..Self::default() };
+        let (mut last_clock, mut last_wall) = (None, None);
+        for number in (0..end).rev() {
+            let Some((mut block, _)) = feed.block(number)? else {
+                recent.all_lack_some |= number < standing.inherited && standing.clock < LEAST_SPAN;
+                break;
+            };
+            let (cluster, kept) = (block.cluster, block.kept(standing));
+            block.pages.retain(|page| !present.has(Stamp { cluster, version: page.version }));
+            if let Some(time) = block.pages.iter().map(|page| page.time).max() {
+                recent.time.get_or_insert(time);
+                let is_out_of_span = block.kept.is_none()
+                    && block.time.0 + ((span + SLACK).as_millis() as u64) < last_wall.get_or_insert(time.min(block.time)).0;
+                if kept.ids_until <= *last_clock.get_or_insert(kept.clock) || is_out_of_span {
+                    break;
+                }
+            }
+            recent.add(&block);
+            if block.follows_gap && standing.clock < kept.ids_until {
+                recent.gaps.push(Stamp { cluster, version: kept.since });
+                recent.trails.values_mut().for_each(Trail::meet_gap);
+            }
+        }
+        Ok(recent)
+    }
+
+    fn add(&mut self, block: &Block) {
+        let groups = block.pages.iter().flat_map(|page| Group::all_in(&page.groups));
+        for (group, _) in Vec::from_iter(groups).into_iter().rev() {
+            let trail = self.trails.entry(group.key.into()).or_default();
+            if group.is_decisive() {
+                trail.gaps_after.get_or_insert(self.gaps.len());
+            }
+            Vec::from_iter(group.notes()).into_iter().rev().for_each(|note| trail.meet(note));
+        }
+    }
+
+    /// Takes out the ids of a key whose value was last known at `stamp`.
+    pub fn take(&mut self, key: &[u8], stamp: Stamp) -> Ids {
+        let Trail { mut ids, gaps_after, .. } = self.trails.remove(key).unwrap_or_default();
+        // Then it is a scan that has found the value.
+        let later = &self.gaps[..gaps_after.unwrap_or(self.gaps.len())];
+        ids.lack_some |= self.all_lack_some || later.iter().any(|gap| stamp.has_reached(*gap));
+        ids.whole_to.take_if(|_| self.all_lack_some);
+        ids
+    }
+
+    pub fn keys(&self) -> Vec<Vec<u8>> {
+        self.trails.keys().cloned().collect()
+    }
+}
+
+impl Trail {
+    fn meet_gap(&mut self) {
+        if !self.is_restored && self.is_anew != Some(true) {
+            self.ids.whole_to = None;
+            self.ids.lack_some |= self.is_anew.is_some();
+        }
+    }
+
+    fn meet(&mut self, note: Note<'_>) {
+        let Note { asked, ended } = note;
+        if !self.is_restored || asked.op == Op::Remember {
+            let seen = ended.seen.as_chunks().0;
+            self.ids.whole_to = self.ids.whole_to.or(seen.last().copied());
+            self.ids.all.extend(seen.iter().rev());
+        }
+        match (asked.op, asked.operand) {
+            _ if self.is_restored => {}
+            (Op::Remember, Restoring::STORED) => self.is_restored = true,
+            (Op::Remember, Restoring::LACKING) | (Op::Gap, _) => {
+                (self.ids.whole_to, self.ids.lack_some) = (None, true);
+            }
+            (op, _) if note.is_change() => {
+                let is_first = op == Op::Add && asked.amount == ended.number.into();
+                let replaces = matches!(op, Op::Set | Op::SetHash | Op::Delete | Op::DeleteIf | Op::Expire);
+                self.is_anew = Some(is_first || replaces);
+            }
+            _ => {}
+        }
+    }
+}
