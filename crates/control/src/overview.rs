@@ -27,6 +27,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
+    let is_losing = state.census.lost() > 0 || map.shards_with_lost_slots().next().is_some() || map.segments_with_lost_records().next().is_some();
     let mut status = Status {
         formed: state.formed(),
         coordinator: view.seed.id,
@@ -51,13 +52,13 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         era_began: map.last_forfeit,
         ledgers: map.feed.ledgers.len() as u32,
         restorable_prefixes: (map.feed.ledgers.values())
-            .filter(|ledger| ledger.has_past || ledger.since < map.last_forfeit)
+            .filter(|ledger| is_losing || ledger.has_past || ledger.since < map.last_forfeit)
             .flat_map(|ledger| &ledger.prefixes)
             .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
-            .chain(&map.feed.unrestored)
+            .chain(&map.feed.restores.kept)
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
-        unrestored_prefixes: map.feed.unrestored.len() as u64,
+        unrestored_prefixes: map.feed.restores.awaited.len() as u64,
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,

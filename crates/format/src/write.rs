@@ -2,11 +2,13 @@
 
 mod id;
 mod outcome;
+mod restoring;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::id::{IdDigest, WriteId};
 pub use self::outcome::{Error, Outcome};
+pub use self::restoring::Restoring;
 use crate::fields::FieldsBuf;
 use crate::seen::{IdUse, Seen};
 use crate::time::UnixMillis;
@@ -104,9 +106,8 @@ pub enum Write {
     /// Gives the key an id back that it once had, unless it knows that id.
     #[doc(hidden)]
     Remember([u8; size_of::<Seen>()]),
-    /// Begins each list of a restore. With this list, the key has been given back all its ids `up_to` that one.
     #[doc(hidden)]
-    Restoring { up_to: Option<[u8; size_of::<Seen>()]> },
+    Restoring(Restoring),
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -172,7 +173,7 @@ impl Write {
                     | Self::GetFields(_)
                     | Self::ReturnAtMost(_)
                     | Self::Outline(_)
-                    | Self::Restoring { up_to: None }
+                    | Self::Restoring(Restoring { up_to: None, lacks_ids: false, .. })
             )
         })
     }
@@ -225,7 +226,7 @@ impl Write {
     #[inline]
     pub fn sought_ids(&self) -> impl Iterator<Item = IdDigest> + use<> {
         let restored = match self {
-            Self::Remember(seen) | Self::Restoring { up_to: Some(seen) } => {
+            Self::Remember(seen) | Self::Restoring(Restoring { up_to: Some(seen), .. }) => {
                 Some(Seen::all_in(seen)[0].id())
             }
             _ => None,

@@ -1,3 +1,5 @@
+mod restoring;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::num::NonZeroU32;
@@ -10,13 +12,14 @@ use hotshard_control::{Era, Status};
 use hotshard_format::feed::{Notes, Page};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::seen::{IdUse, Seen, Until};
+use hotshard_node::Beginning;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::feed::{Block, Reader, Writer};
 use crate::scan::Need;
 use crate::values::{Stamp, Values};
-use crate::{Ids, Present, Retention, Saved, Selection, Tail};
+use crate::{Ids, Last, Present, Retention, Saved, Selection, Tail};
 
 const CLUSTER: u64 = 7;
 const ALL: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -47,7 +50,7 @@ fn spend(second: u64, key: &[u8], left: Option<i64>) -> Block {
         value.as_ref().map(|value| Content { value: value.as_bytes(), ..Content::default() });
     let (time, groups) = (UnixMillis(1000 * second), notes.into_group(key, left, usize::MAX));
     let pages = vec![Page { version: MapVersion(second), time, groups }];
-    Block { cluster: CLUSTER, time, follows_gap: false, since: MapVersion(0), pages }
+    Block { cluster: CLUSTER, time, follows_gap: false, pages, kept: None }
 }
 
 struct Folder {
@@ -55,6 +58,9 @@ struct Folder {
     reader: Reader,
     values: Values,
     dir: TempDir,
+    second: u64,
+    /// For how long the cluster remembers ids.
+    span: Duration,
 }
 
 impl Folder {
@@ -62,10 +68,17 @@ impl Folder {
         let dir = TempDir::new().unwrap();
         let writer = Writer::open(dir.path(), &selection()).unwrap();
         let reader = Reader::open(dir.path()).unwrap();
-        Self { values: Values::create(dir.path(), &reader).unwrap(), writer, reader, dir }
+        Self { values: Values::create(dir.path(), &reader).unwrap(), writer, reader, dir, second: 0, span: Duration::from_secs(60) }
     }
 
-    fn add(&mut self, block: Block, retention: Retention) {
+    fn add(&mut self, mut block: Block, retention: Retention) {
+        // Its version is its second, whatever the wall clock says.
+        let (standing, version) = (&mut self.writer.head.standing, block.pages[0].version);
+        standing.count(version.0 - std::mem::replace(&mut self.second, version.0));
+        if block.follows_gap {
+            standing.begin((Beginning::Late, stamp(version.0)), self.values.head.scanned, false);
+        }
+        block.kept = Some(standing.keep(Some(self.span), block.follows_gap));
         self.writer.commit(block, retention, self.values.head.folded).unwrap();
     }
 
@@ -85,7 +98,12 @@ fn lines(folder: &Path, cursor: Option<&Path>) -> Result<Vec<Json>> {
 fn saved(folder: &Path, present: Present) -> Result<BTreeMap<String, (Option<String>, usize)>> {
     let (mut all, text) = (BTreeMap::new(), |bytes: &[u8]| bytes.escape_ascii().to_string());
     Saved::open(folder)?.each(present, Duration::from_secs(60), |key, value, ids| {
-        let value = value.map(|value| value.map(|it| text(&it.bytes)).unwrap_or_default());
+        let value = match value {
+            Last::Earlier(value) => Some(value.map(|it| text(&it.bytes)).unwrap_or_default()),
+            Last::GivenUp(value) => Some(format!("{}, given up", text(&value.bytes))),
+            Last::Present if ids.all.is_empty() => return Ok(()),
+            Last::Present => None,
+        };
         all.insert(text(key), (value, ids.all.len()));
         Ok(())
     })?;
@@ -112,14 +130,14 @@ fn a_cursor_goes_on_where_it_stopped_and_shows_what_the_retention_took() {
 
     let brief = Retention { age: Duration::from_secs(10), ..ALL };
     folder.add(spend(2, b"a", Some(8)), brief);
-    folder.add(spend(20, b"b", Some(7)), brief);
+    folder.add(spend(120, b"b", Some(7)), brief);
     assert_eq!(folder.writer.head.blocks, 0..3, "what is not folded stays");
     folder.fold();
-    folder.add(spend(21, b"b", Some(6)), brief);
+    folder.add(spend(121, b"b", Some(6)), brief);
     let ops =
         Vec::from_iter(lines(&path, Some(&cursor)).unwrap().into_iter().map(|it| it["op"].clone()));
     assert_eq!(ops, ["gap", "spend", "spend"]);
-    folder.add(spend(22, b"b", Some(5)), Retention { bytes: 0, ..ALL });
+    folder.add(spend(222, b"b", Some(5)), Retention { bytes: 0, ..ALL });
     assert_eq!(folder.writer.head.blocks, 3..5);
     assert_eq!(saved(&path, present(8, 0)).unwrap()["a"], (Some("8".into()), 0));
 
@@ -161,22 +179,6 @@ fn ids_are_whole_up_to_the_first_gap_in_their_span() {
 }
 
 #[test]
-fn a_value_from_before_a_gap_is_doubtful_until_a_scan_has_found_it() {
-    let mut folder = Folder::new();
-    folder.add(spend(1, b"a", Some(9)), ALL);
-    folder.add(Block { follows_gap: true, since: MapVersion(5), ..spend(6, b"b", Some(9)) }, ALL);
-    folder.fold();
-    for doubtful in [1, 0] {
-        let saved = Saved::open(folder.dir.path()).unwrap();
-        let end = saved.each(present(8, 0), Duration::ZERO, |_, _, _| Ok(())).unwrap();
-        assert_eq!(end.doubtful, doubtful);
-        let found =
-            Entry { key: b"a".into(), kind: Kind::String, value: b"2".into(), expires: None };
-        folder.values.merge(vec![found], stamp(5), (stamp(5), UnixMillis(0))).unwrap();
-    }
-}
-
-#[test]
 fn a_scan_yields_to_the_feed_and_deletes_no_key_that_may_have_been_lost() {
     let mut folder = Folder::new();
     for (second, key) in [(1, "lost"), (20, "deleted"), (21, "changed"), (40, "fed")] {
@@ -189,11 +191,11 @@ fn a_scan_yields_to_the_feed_and_deletes_no_key_that_may_have_been_lost() {
         value: b"2".into(),
         expires: None,
     });
-    let need = Need { since: stamp(30), from: stamp(30) };
+    let need = Need { since: stamp(30), from: stamp(30), is_restored: false };
     folder.values.merge(found.into(), need.since, (need.from, UnixMillis(0))).unwrap();
     need.meet(present(CLUSTER, 10), &selection(), &mut folder.values).unwrap();
     let rows = [
-        ("lost", "1", 1),
+        ("lost", "1, given up", 1),
         ("deleted", "", 1),
         ("changed", "2", 1),
         ("fed", "1", 1),

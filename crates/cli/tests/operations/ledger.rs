@@ -1,10 +1,17 @@
 //! `ledger`, `tail` and `restore`.
 
+mod restoring;
+mod traffic;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use hotshard_client::{Write, WriteId};
 use hotshard_cluster::{PortRange, Role, Signal, http_get};
+use hotshard_control::Request;
+use hotshard_coordinator::admin::Client;
+use hotshard_format::write::Restoring;
+use hotshard_map::{Guard, RestoreStep, Run};
 use redis::{Connection, FromRedisValue};
 use serde_json::{Value, json};
 
@@ -138,8 +145,13 @@ fn spend_9000_times(local: &Local) {
 }
 
 fn is_refused_as_lost(redis: &mut Connection, line: &str) -> bool {
-    let result = redis::Cmd::new().arg(Vec::from_iter(line.split(' '))).exec(redis);
-    result.is_err_and(|error| error.code() == Some("DATALOSS"))
+    let mut code = None;
+    eventually(line, || {
+        let result = redis::Cmd::new().arg(Vec::from_iter(line.split(' '))).exec(redis);
+        code = result.err().and_then(|error| error.code().map(str::to_owned));
+        code.as_deref() != Some("TRYAGAIN")
+    });
+    code.as_deref() == Some("DATALOSS")
 }
 
 #[test]
@@ -161,9 +173,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     tail(&local, "ledger-0", 9009);
     assert_eq!(local.json("restore ledger-0")["restored"], 0);
 
-    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
-    (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
-    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
+    restoring::cut_power(&mut local);
     assert!(succeeds(&mut local.command("accept-loss")).contains("hotshard restore"));
     local.wait_serving();
     let is_awaited = || local.json("status")["warnings"].to_string().contains("hotshard restore");
@@ -188,8 +198,15 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     ask::<()>(&mut local.redis(0), "SET budget:2 5000");
     assert_eq!(local.json("load old.dump --if-absent")["skipped"], 4);
     // A restore has come only as far as the first list of a key's ids.
-    let first = Write::Atomic(vec![Write::Restoring { up_to: None }, Write::Remember([1; _])]);
-    let store = local.embed();
+    let (store, saved) = (local.embed(), hotshard_ledger::Saved::open(&data).unwrap());
+    let (keys, folder) = (saved.selection.clone(), saved.identity);
+    drop(saved);
+    let run = Run { id: 1, keys, folder, guard: Guard::Lost, has_ended: false };
+    let begin = RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.guarded).unwrap());
+    let admin = Client::new(local.cluster.manifest().coordinators().iter().map(ToString::to_string).collect(), None);
+    admin.carry_out(Request::Restore(begin), drop).unwrap();
+    let head = Write::Restoring(Restoring { run: 1, up_to: None, lacks_ids: false });
+    let first = Write::Atomic(vec![head, Write::Remember([1; _])]);
     eventually("the list is taken", || store.write("budget:busy", first.clone()).wait().is_ok());
     store.leave(crate::support::PATIENCE);
     eventually("a later id is refused", || {
@@ -201,8 +218,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
         "INCRBY budget:busy 5",
         "SET budget:1 5 NX",
         "HINCRBY user:2 a 1",
-        "DEL budget:1",
-        "DEL budget:2",
+        "GETDEL budget:1",
     ] {
         assert!(is_refused_as_lost(&mut local.redis(0), line), "{line}");
     }
@@ -218,12 +234,12 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     assert!(is_refused_as_lost(redis, "HS.SPEND unfollowed 1 bid-1"));
 
     // The ledger has followed the restore, and now serves a new cluster that was loaded first.
-    tail(&local, "ledger-0", 6);
+    restoring::settle(&local);
     let Local { cluster, dir: _dir } = local;
     drop(cluster);
     let new = Local::start();
     succeeds(new.command("load").arg(&dump));
-    assert!(succeeds(new.command("restore").arg(&data)).contains("4 keys keep their live values"));
+    fails(new.command("restore").arg(&data), "other values for 4 keys");
     succeeds(new.command("restore --replace").arg(data));
     succeeds(new.command("load").arg(dump));
     check(&new, 5000);
@@ -242,7 +258,7 @@ fn a_second_restore_undoes_no_delete() {
     for (line, restored) in [("restore", 2), ("restore", 0), ("restore --replace", 2)] {
         let text = succeeds(new.command(line).arg(&data));
         assert_eq!(ask::<i64>(&mut new.redis(0), "DEL budget:1 user:1"), restored, "{text}");
-        assert_eq!(text.contains("2 keys stay absent"), restored == 0, "{text}");
+        assert_eq!(text.contains("No key of this ledger waits"), restored == 0, "{text}");
     }
 }
 
@@ -288,7 +304,7 @@ fn a_budget_that_outlived_some_ids_and_its_steward_takes_spends_once_it_is_resto
     spend_9000_times(&local);
     tail(&local, "ledger-0", 9000);
     lose_a_chunk(&mut local);
-    assert_eq!(local.json("restore ledger-0 --remember-ids=3600")["restored"], 0);
+    assert_eq!(local.json("restore ledger-0")["restored"], 0);
     for (id, left) in [("new", 999), ("newer", 998)] {
         let (redis, line) = (&mut local.redis(0), format!("HS.SPEND budget:busy 1 {id}"));
         eventually("a new id is taken", || !is_refused_as_lost(redis, &line));
@@ -311,8 +327,9 @@ fn a_ledger_that_lacks_the_lost_ids_vouches_for_none_however_often_it_is_restore
     assert!(is_refused_as_lost(redis, "INCRBY budget:new 1"));
     succeeds(&mut local.command("accept-loss --no-restore"));
     eventually("a new key is taken", || !is_refused_as_lost(redis, "INCRBY budget:new 1"));
+    fails(&mut local.command("restore ledger-0"), "were given up");
     for _ in 0..2 {
-        succeeds(&mut local.command("restore ledger-0 --remember-ids=3600"));
+        succeeds(&mut local.command("restore ledger-0 --stale"));
         eventually("it is refused", || is_refused_as_lost(redis, "HS.SPEND budget:busy 1 500"));
     }
     assert_eq!(ask::<i64>(redis, "GET budget:busy"), 1000);

@@ -27,15 +27,11 @@ impl Leader {
                 self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
             }
             Request::LabelServer { address, rack } => self.label_server(&address, rack, view),
-            Request::Restored(keys, began) if view.state.is_newly_restored(&keys, began) => {
-                self.batcher.push(Step::Restored(keys, began));
+            Request::Restore(step) if view.state.takes_restore_step(&step) => {
+                self.batcher.push(Step::Restore(step));
                 Ok(Progress::Pending(0))
             }
-            Request::ForgoRestore if !view.map.feed.unrestored.is_empty() => {
-                self.batcher.push(Step::ForgoRestore);
-                Ok(Progress::Pending(1))
-            }
-            Request::Restored(..) | Request::ForgoRestore => Ok(Progress::Done),
+            Request::Restore(_) => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

@@ -17,6 +17,17 @@ use crate::pace::Every;
 
 /// After this long with no page, a batch is written just to say that the last ones count.
 const LULL: Duration = Duration::from_millis(20);
+/// A ledger that is not behind has read a page after this time. The map then hears of it, at most twice as often.
+const AGED: Duration = Duration::from_secs(1);
+
+/// Pages that went to one segment at about one time.
+struct Stretch {
+    topic: Topic,
+    began: Moment,
+    ended: Moment,
+    /// They count once the log has committed as much as this says.
+    progress: Progress,
+}
 
 #[derive(Default)]
 pub struct Feeder {
@@ -30,6 +41,9 @@ pub struct Feeder {
     /// The open segments that have a part of it.
     segments: Vec<Topic>,
     listing: Every,
+    /// Those that the map does not have as [aged](hotshard_map::Feed::aged) yet.
+    stretches: Vec<Stretch>,
+    ageing: Every,
 }
 
 impl Feeder {
@@ -38,6 +52,29 @@ impl Feeder {
         if !self.segments.contains(&topic) {
             self.segments.push(topic);
             self.listing.reset();
+        }
+        let Some((batch, version)) = self.last else { return };
+        let last = self.stretches.pop_if(|it| it.topic == topic && ctx.now < it.began + AGED / 2);
+        let progress = Progress { pages: self.pages, version, committed: batch.next() };
+        let began = last.map_or(ctx.now, |it| it.began);
+        self.stretches.push(Stretch { topic, began, ended: ctx.now, progress });
+    }
+
+    /// Tells the map which pages a server has still had a second after they were written.
+    fn tell_aged(&mut self, ctx: &mut Context, committed: BatchNumber) {
+        let feed = &ctx.map.feed;
+        self.stretches.retain(|it| {
+            let may_be_listed = self.segments.contains(&it.topic) && !feed.ledgers.is_empty();
+            (may_be_listed || feed.items.contains_key(&it.topic)) && feed.aged.get(&it.topic) < Some(&it.progress)
+        });
+        let aged = self.stretches.iter().filter(|it| {
+            let row = it.topic.segment.and_then(|id| ctx.map.log_segment(id));
+            let mut servers = row.iter().flat_map(|row| &row.replicas).map(|replica| replica.server);
+            it.progress.committed <= committed && servers.any(|id| ctx.pool.has_answered(id, it.ended + AGED))
+        });
+        let aged = Vec::from_iter(aged.map(|it| (it.topic, it.progress)));
+        if !aged.is_empty() && self.ageing.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::Aged(aged)));
         }
     }
 
@@ -92,6 +129,7 @@ impl Log {
     }
 
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
+        self.feeder.tell_aged(ctx, self.committed);
         let ((told, at), committed) = (self.feeder.told, self.committed);
         if told < self.feeder.noted.min(committed)
             && ctx.now >= at + LULL

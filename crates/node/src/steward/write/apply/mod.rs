@@ -26,7 +26,7 @@ use hotshard_format::write::{
 use self::value::Value;
 use crate::context::Context;
 use crate::context::turn::Turn;
-use crate::steward::write::ids::Recent;
+use crate::steward::write::ids::{Recent, remember_until};
 
 /// Making or copying a table takes about as long as copying this many bytes for each of its own.
 const TABLE_WORK: usize = 8;
@@ -34,6 +34,8 @@ const TABLE_WORK: usize = 8;
 const FIELD_FRAMING: usize = 24;
 /// A value may reach this length however crowded the pool is, so that a budget can be set to any sum.
 const LONGEST_COUNTER: usize = 20;
+/// The value of a tombstone whose key no restore may bring back.
+const REMOVED: &[u8] = &[1];
 
 /// What a key holds, as the writes of one group leave it.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +47,8 @@ pub struct State<'a> {
     expires: Option<UnixMillis>,
     pub ids: Recent,
     pub changed: bool,
+    /// The key has a [guard](hotshard_map::Guard), but was not lost. If it is absent, a tombstone says so until then.
+    pub known: Option<Until>,
     /// What has become of the key, if a ledger follows it.
     pub notes: Option<Notes>,
     /// What the writes have gone through beyond what they carry and return, as a [`Turn`] counts it.
@@ -149,7 +153,9 @@ impl<'a> State<'a> {
     pub fn of(ctx: &Context, record: Record<'a>) -> Self {
         let held =
             if record.role == Role::Value { record.content().into() } else { Self::default() };
-        Self { ids: Recent::of(ctx, record), ..held }
+        let is_known = ctx.map.feed.restores.guard(record.key).is_some()
+            && (record.role == Role::Value || (record.role, record.value) == (Role::Tombstone, REMOVED));
+        Self { ids: Recent::of(ctx, record), known: is_known.then(|| remember_until(ctx)), ..held }
     }
 
     #[inline]
@@ -181,9 +187,10 @@ impl<'a> State<'a> {
             return Some(Record { ids, loss, ..Record::new(key, content) });
         }
         let ids = self.ids.as_bytes();
-        (!ids.is_empty() && upheld(Rule::DeleteKeepsIds)).then(|| {
-            let expires = Some(self.ids.until().as_expiry());
-            Record { key, role: Role::Tombstone, expires, ids, ..Record::default() }
+        (!ids.is_empty() && upheld(Rule::DeleteKeepsIds) || self.known.is_some()).then(|| {
+            let expires = Some(self.ids.until().max(self.known.unwrap_or_default()).as_expiry());
+            let value = if self.known.is_some() { REMOVED } else { &[] };
+            Record { key, role: Role::Tombstone, value, expires, ids, ..Record::default() }
         })
     }
 

@@ -1,0 +1,162 @@
+//! What `restore` stores, keeps and refuses.
+
+use std::time::Instant;
+
+use hotshard_client::REQUEST_LIMIT;
+use hotshard_cluster::{Role, Spec, http_get};
+
+use super::{ask, is_refused_as_lost, tail, with_ledger};
+use crate::support::{Local, Running, eventually, fails, succeeds};
+
+/// Waits until the ledger has all that was written so far.
+pub fn settle(local: &Local) {
+    let (metrics, began) = (local.cluster.process(Role::Ledger, 0).metrics.unwrap(), Instant::now());
+    eventually("the ledger has caught up", || {
+        let waited = began.elapsed().saturating_sub(REQUEST_LIMIT).as_secs_f64();
+        let text = http_get(metrics, "/metrics").unwrap_or_default().1;
+        let lag = text.lines().find_map(|it| it.strip_prefix("hotshard_ledger_lag_seconds "));
+        lag.is_some_and(|lag| lag.parse::<f64>().unwrap() < waited)
+            && text.contains("hotshard_ledger_scanning 0")
+            && matches!(http_get(metrics, "/ready"), Ok((200, _)))
+    });
+}
+
+/// Empties the pool and every cache.
+pub fn cut_power(local: &mut Local) {
+    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
+    (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
+}
+
+fn lose_all(local: &mut Local) {
+    cut_power(local);
+    succeeds(&mut local.command("accept-loss"));
+    local.wait_serving();
+}
+
+fn write(local: &Local, lines: &[&str]) {
+    lines.iter().for_each(|line| ask::<()>(&mut local.redis(0), line));
+}
+
+fn budgets<const N: usize>(local: &Local) -> [Option<i64>; N] {
+    std::array::from_fn(|nth| ask(&mut local.redis(1), &format!("GET budget:{nth}")))
+}
+
+/// An empty cluster with no ledger. Its folder `old` is that of a ledger which saw these writes.
+fn new_cluster_after(lines: &[&str]) -> Local {
+    let old = with_ledger();
+    write(&old, lines);
+    tail(&old, "ledger-0", lines.len());
+    let Local { cluster, dir } = old;
+    drop(cluster);
+    let new = Local::start();
+    std::fs::rename(dir.path().join("ledger-0"), new.path("old")).unwrap();
+    new
+}
+
+#[test]
+fn deletes_and_expiries_after_the_loss_stand_although_the_ledger_has_not_seen_them() {
+    let mut local = Local::with(|spec: &mut Spec| {
+        spec.ledger = vec!["budget:".into()];
+        spec.add_flags(Role::Node, ["--remember-ids=1"]);
+    });
+    write(&local, &["MSET budget:0 9 budget:1 9 budget:2 9 budget:3 9 budget:4 9"]);
+    tail(&local, "ledger-0", 5);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    lose_all(&mut local);
+    write(&local, &["DEL budget:0", "SET budget:1 1", "DEL budget:1", "SET budget:2 1 PX 1", "SET budget:3 1"]);
+    // Neither the guard nor a tombstone runs out when ids do.
+    eventually("lost ids are forgotten", || !is_refused_as_lost(&mut local.redis(0), "HS.INCRBY clock 0 first"));
+    eventually("a later id is forgotten", || ask::<i64>(&mut local.redis(0), "HS.INCRBY clock 1 tick") > 1);
+    for line in ["HS.INCRBY budget:4 1 refund", "HDEL budget:4 field", "EXPIRE budget:4 1"] {
+        assert!(is_refused_as_lost(&mut local.redis(0), line), "{line}");
+    }
+    // This flag only spares it the wait for the ledger.
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    assert_eq!(budgets(&local), [None, None, None, Some(1), Some(9)]);
+}
+
+#[test]
+fn a_ledger_that_was_behind_restores_nothing_unless_it_is_told_to() {
+    let mut local = with_ledger();
+    write(&local, &["SET budget:0 1000"]);
+    tail(&local, "ledger-0", 1);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let store = local.embed();
+    let version = store.with_map(|map| map.version).unwrap();
+    eventually("the map knows of pages that the ledger lacks", || {
+        write(&local, &["DECR budget:0"]);
+        store.with_map(|map| map.feed.aged.values().map(|it| it.version).max()).unwrap() >= Some(version)
+    });
+    store.leave(crate::support::PATIENCE);
+    lose_all(&mut local);
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    settle(&local);
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    assert_eq!(budgets(&local), [None]);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    assert_eq!(budgets(&local), [Some(1000)]);
+}
+
+#[test]
+fn a_new_cluster_guards_the_keys_of_a_ledger_that_joins_it() {
+    let spend = "HS.SPEND budget:0 300 bid";
+    let new = new_cluster_after(&["SET budget:0 1000", spend]);
+    let _ledger = Running::start(&mut new.command("ledger --data old --prefix budget: user:"));
+    let store = new.embed();
+    eventually("every node knows of the ledger", || {
+        store.with_map(|map| map.feed.ledgers.values().any(|it| it.since <= map.globals.settled)).unwrap()
+    });
+    store.leave(crate::support::PATIENCE);
+    for line in [spend, "INCRBY budget:0 70"] {
+        assert!(is_refused_as_lost(&mut new.redis(0), line), "{line}");
+    }
+    succeeds(&mut new.command("restore old"));
+    assert_eq!(ask::<(i64, i64)>(&mut new.redis(0), spend), (1, 700));
+    assert_eq!(ask::<i64>(&mut new.redis(0), "INCRBY budget:0 70"), 770);
+}
+
+#[test]
+fn what_a_new_cluster_got_before_it_knew_of_the_ledger_is_only_replaced() {
+    let spend = "HS.SPEND budget:0 300 bid";
+    let new = new_cluster_after(&["SET budget:0 1000", spend, "SET budget:1 5"]);
+    // The ledger has long forgotten the last key, which comes from an old dump.
+    write(&new, &[spend, "INCRBY budget:0 70", "SET budget:2 9"]);
+    fails(&mut new.command("restore old"), "other values for 1 key");
+    assert_eq!(budgets(&new), [Some(70), None, Some(9)]);
+    succeeds(&mut new.command("restore old --replace"));
+    assert_eq!(ask::<(i64, i64)>(&mut new.redis(0), spend), (1, 700));
+    assert_eq!(budgets(&new), [Some(700), Some(5), None]);
+}
+
+#[test]
+fn a_second_ledger_adds_no_ids_to_the_first_ones_balance() {
+    let spend = "HS.SPEND budget:0 300 bid";
+    let Local { cluster, dir: ahead } = new_cluster_after(&["SET budget:0 1000", spend]);
+    drop(cluster);
+    let new = new_cluster_after(&["SET budget:0 1000"]);
+    succeeds(&mut new.command("restore old"));
+    fails(new.command("restore").arg(ahead.path().join("old")), "another ledger's values");
+    write(&new, &[spend]);
+    assert_eq!(budgets(&new), [Some(700)]);
+}
+
+#[test]
+fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
+    let mut local = with_ledger();
+    write(&local, &["SET budget:0 9"]);
+    tail(&local, "ledger-0", 1);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&local, &["SET budget:0 8"]);
+    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
+    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
+    succeeds(&mut local.command("accept-loss"));
+    local.wait_serving();
+    write(&local, &["SET budget:0 7", "DEL budget:0"]);
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    settle(&local);
+    let ops = Vec::from_iter(tail(&local, "ledger-0", 1).into_iter().map(|it| it["op"].clone()));
+    assert_eq!(ops[0], "gap");
+    assert!(ops.iter().filter(|op| *op != "gap").eq(["set", "delete"].iter()), "{ops:?}");
+}

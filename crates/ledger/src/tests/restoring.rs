@@ -1,0 +1,76 @@
+//! What a folder lets a restore claim.
+
+use hotshard_map::Map;
+
+use super::*;
+use crate::Readiness;
+
+/// The number of the key's ids, and whether it may lack some.
+fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
+    let mut found = None;
+    let note = |key: &[u8], _, ids: Ids| {
+        found = found.or((key == wanted).then_some((ids.all.len(), ids.lack_some)));
+        Ok(())
+    };
+    Saved::open(folder).unwrap().each(present(8, 0), Duration::from_secs(60), note).unwrap();
+    found.unwrap()
+}
+
+fn found(key: &[u8]) -> Vec<Entry> {
+    vec![Entry { key: key.into(), kind: Kind::String, value: b"2".into(), expires: None }]
+}
+
+#[test]
+fn ids_are_kept_for_their_own_span_whatever_the_retention_and_the_wall_clock() {
+    let mut folder = Folder { span: Duration::from_secs(600), ..Folder::new() };
+    for (second, wall, ids) in [(1, 0, 1), (2, 9_000_000, 2), (590, 9_600_000, 3), (700, 9_700_000, 2)] {
+        let block = Block { time: UnixMillis(wall), ..spend(second, b"a", Some(1)) };
+        folder.add(block, Retention { age: Duration::ZERO, bytes: 0 });
+        folder.fold();
+        assert_eq!(ids_of(folder.dir.path(), b"a"), (ids, false));
+        assert_eq!(folder.writer.head.blocks.clone().count(), ids);
+    }
+}
+
+#[test]
+fn a_value_that_has_come_through_a_gap_lacks_ids_until_those_are_forgotten() {
+    let mut folder = Folder::new();
+    for (second, key) in [(1, b"a"), (2, b"b"), (3, b"c")] {
+        folder.add(spend(second, key, Some(9)), ALL);
+    }
+    folder.add(Block { follows_gap: true, ..spend(6, b"a", Some(5)) }, ALL);
+    folder.fold();
+    folder.values.merge(found(b"b"), stamp(6), (stamp(6), UnixMillis(0))).unwrap();
+    let path = folder.dir.path().to_owned();
+    assert_eq!([b"a", b"b", b"c"].map(|key| ids_of(&path, key).1), [true, true, false]);
+    folder.add(spend(100, b"a", Some(4)), ALL);
+    assert_eq!([b"a", b"b", b"c"].map(|key| ids_of(&path, key).1), [false; 3]);
+}
+
+#[test]
+fn values_that_are_ahead_of_the_feed_lack_ids() {
+    let (mut folder, copy) = (Folder::new(), TempDir::new().unwrap());
+    for (second, names) in [(1, ["feed.db", "feed.db-wal"]), (2, ["values.db", "values.db-wal"])] {
+        folder.add(spend(second, b"a", Some(9)), ALL);
+        folder.fold();
+        for name in names {
+            fs::copy(folder.dir.path().join(name), copy.path().join(name)).unwrap();
+        }
+    }
+    assert_eq!(ids_of(copy.path(), b"a"), (1, true));
+}
+
+#[test]
+fn a_folder_is_stale_from_a_long_gap_until_its_scan_has_ended() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    folder.add(Block { follows_gap: true, ..spend(6, b"b", Some(9)) }, ALL);
+    folder.fold();
+    let path = folder.dir.path().to_owned();
+    let readiness = || Readiness::of(&path, &Map::default(), MapVersion(0)).unwrap();
+    folder.values.merge(found(b"a"), stamp(6), (stamp(6), UnixMillis(0))).unwrap();
+    assert_eq!(readiness(), Readiness::Stale);
+    let need = Need { since: stamp(6), from: stamp(6), is_restored: false };
+    need.meet(present(CLUSTER, 0), &selection(), &mut folder.values).unwrap();
+    assert_eq!(readiness(), Readiness::Current);
+}
