@@ -184,10 +184,9 @@ pub(crate) enum Step {
         evicted: Incarnation,
         avoid: Vec<ServerId>,
     },
-    /// Notes that these keys have their ids back, if the era that began in this version goes on.
+    /// Only in the logs of release 0.4.0. These keys have their ids back, if the era that began in this version goes on.
     Restored(hotshard_format::feed::Selection, MapVersion),
-    /// No key waits for a restore any more.
-    ForgoRestore,
+    Restore(hotshard_map::RestoreStep),
     /// This evicted life will offer no index any more.
     NodeGone(Incarnation),
 }

@@ -151,10 +151,8 @@ pub enum Request {
     ConfirmServers { waited: Duration },
     /// Done when the map has the server at this address in this rack.
     LabelServer { address: String, rack: Rack },
-    /// Says that a restore has given these keys their ids back, in the era that began in this version.
-    Restored(hotshard_format::feed::Selection, hotshard_format::ids::MapVersion),
-    /// Done when no key waits for a restore any more.
-    ForgoRestore,
+    /// Done when the map has taken the step, or never will.
+    Restore(hotshard_map::RestoreStep),
 }
 
 /// How far a [`Request`] has come.

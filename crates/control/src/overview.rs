@@ -27,7 +27,9 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
-    let is_losing = state.census.lost() > 0 || map.shards_with_lost_slots().next().is_some() || map.segments_with_lost_records().next().is_some();
+    let is_losing = state.census.lost() > 0
+        || map.shards_with_lost_slots().next().is_some()
+        || map.segments_with_lost_records().next().is_some();
     let mut status = Status {
         formed: state.formed(),
         coordinator: view.seed.id,

@@ -58,7 +58,10 @@ fn check_format(database: Connection) -> Result<Connection> {
     database.busy_timeout(Duration::from_secs(30))?;
     let format = format_of(&database)?;
     ensure!(format != 0, "{DAMAGED}: the file has no content");
-    ensure!(format <= FORMAT, "it has format {format}, and this program reads formats up to {FORMAT}");
+    ensure!(
+        format <= FORMAT,
+        "it has format {format}, and this program reads formats up to {FORMAT}"
+    );
     Ok(database)
 }
 
@@ -82,7 +85,9 @@ pub fn seal(key: &[u8], content: &impl Serialize) -> Vec<u8> {
 }
 
 /// Reads a last field, before which format 1 ends.
-pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
+pub fn appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(input).unwrap_or_default())
 }
 

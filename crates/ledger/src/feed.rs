@@ -88,7 +88,11 @@ pub struct Kept {
 impl Block {
     /// One of format 1 counts as stored when the id clock began.
     pub fn kept(&self, now: Standing) -> Kept {
-        self.kept.unwrap_or(Kept { since: now.whole_since.version, clock: 0, ids_until: LEAST_SPAN })
+        self.kept.unwrap_or(Kept {
+            since: now.whole_since.version,
+            clock: 0,
+            ids_until: LEAST_SPAN,
+        })
     }
 }
 
@@ -110,7 +114,10 @@ impl Reader {
     pub fn block(&self, number: u64) -> Result<Option<(Block, u64)>> {
         let read = || -> Result<_> {
             let block = read_block(&self.0, number)?;
-            ensure!(block.is_some() || number < self.head()?.blocks.start, "{DAMAGED}: the block is missing");
+            ensure!(
+                block.is_some() || number < self.head()?.blocks.start,
+                "{DAMAGED}: the block is missing"
+            );
             Ok(block)
         };
         read().with_context(|| format!("cannot read block {number} of {FILE}"))
@@ -187,7 +194,10 @@ impl Writer {
             insert.execute((head.blocks.end, block.time.0, &sealed))?;
             (head.blocks.end, head.bytes) = (head.blocks.end + 1, head.bytes + sealed.len() as u64);
         }
-        while head.blocks.start < folded && self.held_until <= head.standing.clock && head.bytes + PRUNED_AT_ONCE > self.stored.bytes {
+        while head.blocks.start < folded
+            && self.held_until <= head.standing.clock
+            && head.bytes + PRUNED_AT_ONCE > self.stored.bytes
+        {
             let mut select =
                 step.prepare_cached("SELECT time, length(body) FROM blocks WHERE number = ?")?;
             let oldest = select.query_row([head.blocks.start], |row| <(u64, u64)>::try_from(row));

@@ -52,7 +52,12 @@ pub struct Recent {
 
 impl Recent {
     /// Reads the blocks before `end`. Those of format 1 do not say how long their ids last, so `span` does.
-    pub fn read((feed, end): (&Reader, u64), standing: Standing, present: Present, span: Duration) -> Result<Self> {
+    pub fn read(
+        (feed, end): (&Reader, u64),
+        standing: Standing,
+        present: Present,
+        span: Duration,
+    ) -> Result<Self> {
         let all_lack_some = standing.clock < standing.lacks_ids_until;
         let mut recent = Self { all_lack_some, ..Self::default() };
         let (mut last_clock, mut last_wall) = (None, None);
@@ -66,7 +71,8 @@ impl Recent {
             if let Some(time) = block.pages.iter().map(|page| page.time).max() {
                 recent.time.get_or_insert(time);
                 let is_out_of_span = block.kept.is_none()
-                    && block.time.0 + ((span + SLACK).as_millis() as u64) < last_wall.get_or_insert(time.min(block.time)).0;
+                    && block.time.0 + ((span + SLACK).as_millis() as u64)
+                        < last_wall.get_or_insert(time.min(block.time)).0;
                 if kept.ids_until <= *last_clock.get_or_insert(kept.clock) || is_out_of_span {
                     break;
                 }
@@ -129,7 +135,8 @@ impl Trail {
             }
             (op, _) if note.is_change() => {
                 let is_first = op == Op::Add && asked.amount == ended.number.into();
-                let replaces = matches!(op, Op::Set | Op::SetHash | Op::Delete | Op::DeleteIf | Op::Expire);
+                let replaces =
+                    matches!(op, Op::Set | Op::SetHash | Op::Delete | Op::DeleteIf | Op::Expire);
                 self.is_anew = Some(is_first || replaces);
             }
             _ => {}

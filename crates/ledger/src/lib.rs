@@ -19,8 +19,8 @@ mod values;
 
 pub use feed::Retention;
 pub use hotshard_format::feed::Selection;
-pub use run::{Ledger, Watch};
 pub use ids::{Id, Ids};
+pub use run::{Ledger, Watch};
 pub use saved::{Last, Saved};
 pub use scan::Pages;
 pub use standing::Readiness;

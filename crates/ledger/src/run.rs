@@ -115,7 +115,8 @@ impl Ledger {
             (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
         let Stamp { cluster, version } = writer.head.standing.whole_since;
         let follower =
-            Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random())).with_past((!values.is_empty()).then_some(cluster), version);
+            Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random()))
+                .with_past((!values.is_empty()).then_some(cluster), version);
         let store = Store::join_with(config, Some(follower))?;
         Ok(Self { store, deliveries, writer, reader, values, retention, watch, _lock })
     }
@@ -180,7 +181,7 @@ impl Parts<'_> {
     ) -> Result<()> {
         // What was acknowledged before the request to stop is still stored, if that takes only a moment.
         let mut stopped = Moment::NEVER;
-let mut timing = Timing::new();
+        let mut timing = Timing::new();
         loop {
             let now = clock::now().moment;
             if self.stop.load(Ordering::Relaxed) || has_ended() {
@@ -209,12 +210,17 @@ let mut timing = Timing::new();
         pages.iter_mut().for_each(|page| self.sift(page, (&mut changes, &mut latest)));
         pages.retain(|page| !page.groups.is_empty());
         let State { folded, scans, scanned, .. } = *self.shared.state.lock();
-        let (head, is_awaited) = (&mut writer.head, restores.guard_of_any(self.selection).is_some());
+        let (head, is_awaited) =
+            (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
-            if matches!(how, Beginning::After(_)) || follows_gap && position.former != Default::default() {
+            if matches!(how, Beginning::After(_))
+                || follows_gap && position.former != Default::default()
+            {
                 head.gaps += 1;
-                tracing::warn!("the feed has a gap: some changes could not be kept for this ledger");
+                tracing::warn!(
+                    "the feed has a gap: some changes could not be kept for this ledger"
+                );
             }
             head.is_whole = !follows_gap;
             head.standing.begin((how, since), scanned, is_awaited);
@@ -229,11 +235,13 @@ let mut timing = Timing::new();
         writer.commit(block, self.retention, folded)?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
-        let version = delivery.last_forfeit.max(if is_whole { MapVersion(0) } else { since.version });
+        let version =
+            delivery.last_forfeit.max(if is_whole { MapVersion(0) } else { since.version });
         // Until the keys are restored, what the cluster holds must not replace their values.
         let may_scan = follows && !is_awaited && (is_whole || since.version <= settled);
         let (from, is_restored) = (Stamp { cluster, version }, restores.have_ended(self.selection));
-        state.need = (may_scan && version > MapVersion(0)).then_some(Need { since, from, is_restored });
+        state.need =
+            (may_scan && version > MapVersion(0)).then_some(Need { since, from, is_restored });
         state.has_lapsed = !is_awaited && writer.head.standing.has_lapsed(scanned);
         (state.follows, state.complete) = (follows, state.complete.max(complete));
         (state.changes, state.gaps) = (state.changes + changes, writer.head.gaps);

@@ -63,8 +63,11 @@ impl Saved {
     }
 
     fn rows(&self, mut visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
-        let mut show = |key: &[u8], row| if self.selection.has(key) { visit(key, row) } else { Ok(()) };
-        self.values.each(|key, row| if self.unfolded.contains_key(key) { Ok(()) } else { show(key, row) })?;
+        let mut show =
+            |key: &[u8], row| if self.selection.has(key) { visit(key, row) } else { Ok(()) };
+        self.values.each(
+            |key, row| if self.unfolded.contains_key(key) { Ok(()) } else { show(key, row) },
+        )?;
         self.unfolded.iter().try_for_each(|(key, row)| show(key, row.clone()))
     }
 

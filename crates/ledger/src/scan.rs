@@ -42,7 +42,12 @@ impl Pages {
     }
 
     /// Reads a few, and says whether none was refused.
-    pub fn read(&mut self, store: &Store, selection: &Selection, mut found: impl FnMut(Entry)) -> bool {
+    pub fn read(
+        &mut self,
+        store: &Store,
+        selection: &Selection,
+        mut found: impl FnMut(Entry),
+    ) -> bool {
         let (cursors, mut all_came) = (self.0.drain(..self.0.len().min(PAGES_AT_ONCE)), true);
         for (cursor, page) in Vec::from_iter(cursors.map(|it| (it, store.scan(it, PAGE_KEYS)))) {
             let Ok(Page { entries, cursor }) = page.wait() else {
@@ -119,7 +124,9 @@ impl Need {
         values.edit(unfound, |row, ()| {
             row.map(|row| match row.value {
                 None => Row { stamp: self.from, ..row },
-                Some(_) if self.is_restored || present.has(row.stamp) => Row { stamp: self.from, time, value: None },
+                Some(_) if self.is_restored || present.has(row.stamp) => {
+                    Row { stamp: self.from, time, value: None }
+                }
                 Some(_) => Row { stamp: Stamp::GIVEN_UP, ..row },
             })
         })

@@ -49,7 +49,10 @@ impl Standing {
     /// Format 1 did not say how long a gap was.
     pub fn inherit(head: &Head) -> Self {
         Self {
-            whole_since: Stamp { cluster: head.position.cluster, version: head.position.since.unwrap_or(NEVER) },
+            whole_since: Stamp {
+                cluster: head.position.cluster,
+                version: head.position.since.unwrap_or(NEVER),
+            },
             has_lapsed: !head.is_whole || head.position.since.is_none(),
             ids_until: LEAST_SPAN,
             inherited: head.blocks.end,
@@ -114,7 +117,12 @@ impl Timing {
     }
 
     /// Every node has the `settled` version, and the ledger has what was acknowledged by the time `complete`.
-    pub fn advance(&mut self, standing: &mut Standing, settled: Option<MapVersion>, complete: Moment) {
+    pub fn advance(
+        &mut self,
+        standing: &mut Standing,
+        settled: Option<MapVersion>,
+        complete: Moment,
+    ) {
         let now = clock::now().moment;
         let seconds = (now - self.counted).as_secs();
         self.counted = self.counted + Duration::from_secs(seconds);

@@ -68,7 +68,14 @@ impl Folder {
         let dir = TempDir::new().unwrap();
         let writer = Writer::open(dir.path(), &selection()).unwrap();
         let reader = Reader::open(dir.path()).unwrap();
-        Self { values: Values::create(dir.path(), &reader).unwrap(), writer, reader, dir, second: 0, span: Duration::from_secs(60) }
+        Self {
+            values: Values::create(dir.path(), &reader).unwrap(),
+            writer,
+            reader,
+            dir,
+            second: 0,
+            span: Duration::from_secs(60),
+        }
     }
 
     fn add(&mut self, mut block: Block, retention: Retention) {

@@ -120,13 +120,15 @@ impl Feed {
         match change {
             FeedChange::Ledger(id, row) => set(&mut self.ledgers, id, row),
             FeedChange::Item(topic, row) => {
- if row.is_none() { self.aged.remove(&topic); }
- set(&mut self.items, topic, row);
-}
+                if row.is_none() {
+                    self.aged.remove(&topic);
+                }
+                set(&mut self.items, topic, row);
+            }
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
             FeedChange::Restored(all) => self.restored = all,
             FeedChange::Restores(all) => self.restores = all,
-FeedChange::Aged(topic, progress) => drop(self.aged.insert(topic, progress)),
+            FeedChange::Aged(topic, progress) => drop(self.aged.insert(topic, progress)),
         }
     }
 }

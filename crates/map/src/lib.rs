@@ -13,6 +13,7 @@ mod marks;
 mod message;
 mod pacer;
 mod proposal;
+mod restores;
 mod rows;
 mod twin;
 mod upgrade;
@@ -33,6 +34,7 @@ pub use message::{
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
+pub use restores::{Guard, RestoreStep, Restores, Run};
 pub use rows::*;
 pub use twin::Twin;
 pub use upgrade::Rules;

@@ -75,7 +75,10 @@ impl Restores {
 
     /// Whether that run is the one that is restoring the key.
     pub fn is_restoring(&self, id: u64, key: &[u8]) -> bool {
-        self.runs.iter().rfind(|run| run.keys.has(key)).is_some_and(|it| it.id == id && !it.has_ended)
+        self.runs
+            .iter()
+            .rfind(|run| run.keys.has(key))
+            .is_some_and(|it| it.id == id && !it.has_ended)
     }
 
     pub fn run(&self, id: u64) -> Option<&Run> {

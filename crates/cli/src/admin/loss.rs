@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hotshard_control::{Progress, Refusal, Request};
 use hotshard_coordinator::admin::Error;
+use hotshard_map::RestoreStep;
 use serde_json::json;
 
 use super::Target;
@@ -28,7 +29,7 @@ pub struct Args {
     /// Also give up what memory servers and nodes that are out of reach still hold, though they might come back with it
     #[arg(long)]
     give_up_down_servers: bool,
-    /// Do not keep a ledger's keys for `hotshard restore`. Otherwise only SET makes one, and nothing deletes one, until then
+    /// Do not keep a ledger's keys for `hotshard restore`. Otherwise a lost one takes only SET and DEL until then
     #[arg(long)]
     no_restore: bool,
     /// Where to save the values on which two tables of an earlier release differ, before their keys become absent
@@ -72,7 +73,8 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
             Request::AcceptLoss { give_up_servers, waited, saved: disputed.shards.clone() };
         let obstacle = match client.request(request) {
             Ok(Progress::Done)
-                if args.no_restore && client.request(Request::ForgoRestore)? != Progress::Done =>
+                if args.no_restore
+                    && client.request(Request::Restore(RestoreStep::Forgo))? != Progress::Done =>
             {
                 "the map does not change".to_owned()
             }
@@ -106,7 +108,7 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
     let awaits_restore = client.status().is_ok_and(|it| it.status.unrestored_prefixes > 0);
     let text = match most {
         _ if awaits_restore => format!(
-            "Lost keys are now absent. Segments and tables given up: {most}.\nA ledger's keys refuse \
+            "Lost keys are now absent. Segments and tables given up: {most}.\nA ledger's lost keys refuse \
              most writes until you run `hotshard restore`, or this again with --no-restore."
         ),
         0 => "Nothing is lost.".to_owned(),

@@ -203,7 +203,10 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     drop(saved);
     let run = Run { id: 1, keys, folder, guard: Guard::Lost, has_ended: false };
     let begin = RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.guarded).unwrap());
-    let admin = Client::new(local.cluster.manifest().coordinators().iter().map(ToString::to_string).collect(), None);
+    let admin = Client::new(
+        local.cluster.manifest().coordinators().iter().map(ToString::to_string).collect(),
+        None,
+    );
     admin.carry_out(Request::Restore(begin), drop).unwrap();
     let head = Write::Restoring(Restoring { run: 1, up_to: None, lacks_ids: false });
     let first = Write::Atomic(vec![head, Write::Remember([1; _])]);

@@ -253,7 +253,7 @@ impl State {
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
-            Step::ForgoRestore => self.edit_unrestored(Vec::clear),
+            Step::Restore(step) => self.restore_step(step),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),

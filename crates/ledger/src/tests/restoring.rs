@@ -23,7 +23,9 @@ fn found(key: &[u8]) -> Vec<Entry> {
 #[test]
 fn ids_are_kept_for_their_own_span_whatever_the_retention_and_the_wall_clock() {
     let mut folder = Folder { span: Duration::from_secs(600), ..Folder::new() };
-    for (second, wall, ids) in [(1, 0, 1), (2, 9_000_000, 2), (590, 9_600_000, 3), (700, 9_700_000, 2)] {
+    for (second, wall, ids) in
+        [(1, 0, 1), (2, 9_000_000, 2), (590, 9_600_000, 3), (700, 9_700_000, 2)]
+    {
         let block = Block { time: UnixMillis(wall), ..spend(second, b"a", Some(1)) };
         folder.add(block, Retention { age: Duration::ZERO, bytes: 0 });
         folder.fold();

@@ -124,8 +124,8 @@ impl Follower {
             whole_since: position.since.unwrap_or_default(),
             position,
             next_id,
-home: None,
-lossy: BTreeSet::new(),
+            home: None,
+            lossy: BTreeSet::new(),
             sources,
             past,
             complete,
@@ -153,8 +153,9 @@ lossy: BTreeSet::new(),
                 if self.keeper.has_stored() {
                     (self.position.since, self.position.number) = (since, self.position.number + 1);
                     (self.home, self.whole_since) = (None, since.unwrap_or_default());
-let begins = if ctx.map.shards.is_empty() { Beginning::First } else { Beginning::Late };
-self.deliver(ctx, Some(begins), Vec::new());
+                    let begins =
+                        if ctx.map.shards.is_empty() { Beginning::First } else { Beginning::Late };
+                    self.deliver(ctx, Some(begins), Vec::new());
                 }
             }
             (Some(since), listed) if listed == Some(since) => {
@@ -186,9 +187,12 @@ self.deliver(ctx, Some(begins), Vec::new());
 
     fn apply(&mut self, ctx: &mut Context) {
         if self.keeper.has_stored() && self.proposing.proposal_due(ctx.now) {
-            let (Position { id, former, .. }, prefixes) = (self.position.clone(), self.prefixes.clone());
+            let (Position { id, former, .. }, prefixes) =
+                (self.position.clone(), self.prefixes.clone());
             ctx.proposals.push(Proposal::Feed(match self.home {
-                Some(home) if home != self.position.cluster => FeedProposal::Bring { id, former, prefixes },
+                Some(home) if home != self.position.cluster => {
+                    FeedProposal::Bring { id, former, prefixes }
+                }
                 _ => FeedProposal::Follow { id, former, prefixes },
             }));
         }

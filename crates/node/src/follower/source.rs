@@ -10,8 +10,8 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_map::{Border, SegmentState, Topic};
 
-use super::{Gap, Hole};
 use super::segment::{Life, Tracker};
+use super::{Gap, Hole};
 use crate::context::Context;
 
 /// With this much of a segment waiting, it reads on there only in search of what the first page waits for.
@@ -83,7 +83,8 @@ impl Source {
             }
             let row = topic.segment.and_then(|id| ctx.map.log_segment(id));
             if row.is_some_and(|row| row.replicas.is_empty()) {
-                let is_unread = |aged: &Progress| !self.has_reached(*aged) && tracker.pages < aged.pages;
+                let is_unread =
+                    |aged: &Progress| !self.has_reached(*aged) && tracker.pages < aged.pages;
                 let was_behind = ctx.map.feed.aged.get(topic).is_some_and(is_unread);
                 self.hole = self.hole.max(Some(if was_behind { Hole::Aged } else { Hole::Fresh }));
                 tracker.give_up();
@@ -108,7 +109,8 @@ impl Source {
     pub fn seek(&mut self, now: Option<Moment>, may_be_lost: bool) -> Result<(), Gap> {
         self.lacking = now.filter(|_| self.lacks_page()).map(|now| self.lacking.unwrap_or(now));
         let patience = if may_be_lost { SEEK_LOST_FOR } else { SEEK_FOR };
-        if self.lacking.zip(now).is_some_and(|(at, now)| at + patience < self.read_until().min(now)) {
+        if self.lacking.zip(now).is_some_and(|(at, now)| at + patience < self.read_until().min(now))
+        {
             may_be_lost.then_some(()).ok_or(Gap::MissingPage)?;
             self.next = Some(self.waiting.keys().next().copied().unwrap_or(self.known.pages));
             (self.lacking, self.hole) = (None, self.hole.max(Some(Hole::Fresh)));

@@ -18,7 +18,8 @@ use crate::transfer::summary::plural;
 const LOOK: Duration = Duration::from_millis(100);
 /// A ledger that has just been started joins within this time.
 const STARTING: Duration = Duration::from_secs(5);
-const OR_STALE: &str = "to store its values all the same, which can undo spends and deletes, add --stale";
+const OR_STALE: &str =
+    "to store its values all the same, which can undo spends and deletes, add --stale";
 
 pub struct Checks<'a> {
     pub args: &'a Args,
@@ -37,7 +38,9 @@ impl Checks<'_> {
         loop {
             match self.store.with_map(Map::clone).filter(&holds) {
                 None if began.elapsed() < PATIENCE => thread::sleep(LOOK / 10),
-                map => return map.context("the cluster's map does not move on; see `hotshard status`"),
+                map => {
+                    return map.context("the cluster's map does not move on; see `hotshard status`");
+                }
             }
         }
     }
@@ -49,7 +52,10 @@ impl Checks<'_> {
             return Ok(Some(Guard::Replaced));
         }
         let guard = restores.guard_of_any(keys);
-        ensure!(guard != Some(Guard::Replaced), "a restore with --replace has not ended; run that again");
+        ensure!(
+            guard != Some(Guard::Replaced),
+            "a restore with --replace has not ended; run that again"
+        );
         let mut others = restores.runs_of_any(keys).filter(|run| run.folder != saved.identity);
         ensure!(
             !others.any(|run| !run.has_ended || guard.is_none()),
@@ -72,7 +78,10 @@ impl Checks<'_> {
             saved.each_value(self.present, |_, last| {
                 has_any |= matches!(last, Last::Earlier(Some(_)) | Last::GivenUp(_));
             })?;
-            ensure!(self.args.stale || !has_any, "the ledger's keys were given up, and may have been written since; {OR_STALE}");
+            ensure!(
+                self.args.stale || !has_any,
+                "the ledger's keys were given up, and may have been written since; {OR_STALE}"
+            );
             return Ok(has_any.then_some(Guard::Lost));
         }
         Ok(guard)
@@ -96,7 +105,9 @@ impl Checks<'_> {
     /// Fails unless the folder has all changes so far, or is getting them.
     pub fn expect_ledger(&self, map: &Map) -> Result<()> {
         match Readiness::of(&self.args.data, map, map.version.next())? {
-            found @ (Readiness::Stopped | Readiness::Stale) if !self.args.stale => bail!(complaint(found)),
+            found @ (Readiness::Stopped | Readiness::Stale) if !self.args.stale => {
+                bail!(complaint(found))
+            }
             _ => Ok(()),
         }
     }
@@ -106,10 +117,15 @@ impl Checks<'_> {
         let (mut pages, mut live) = (Pages::new(self.store.status().shards), FxHashMap::default());
         let mut advanced = Instant::now();
         while !pages.are_read() {
-            if pages.read(self.store, &saved.selection, |it| _ = live.insert(it.key, xxh3_64(&it.value))) {
+            if pages.read(self.store, &saved.selection, |it| {
+                _ = live.insert(it.key, xxh3_64(&it.value))
+            }) {
                 advanced = Instant::now();
             } else {
-                ensure!(advanced.elapsed() < PATIENCE, "the cluster cannot be scanned; see `hotshard status`");
+                ensure!(
+                    advanced.elapsed() < PATIENCE,
+                    "the cluster cannot be scanned; see `hotshard status`"
+                );
                 thread::sleep(LOOK);
             }
         }

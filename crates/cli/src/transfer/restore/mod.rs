@@ -70,7 +70,9 @@ pub fn run(mut args: Args) -> Result<()> {
         .context("the cluster has lost data; run `hotshard accept-loss`, and then this again")?;
     let checks = Checks { args: &args, store: &guests.0[0], present };
     let Some(run) = begin(&checks, &outset, saved).context("nothing was restored")? else {
-        return args.output.report(&Summary::default(), "No key of this ledger waits for a restore.".to_owned());
+        return args
+            .output
+            .report(&Summary::default(), "No key of this ledger waits for a restore.".to_owned());
     };
     let summary = store(&checks, run)
         .and_then(|summary| take(&checks, &outset, RestoreStep::End(run), run).map(|()| summary))
@@ -110,7 +112,10 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
 /// Has the map take the step, and waits until every node knows of that.
 fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Result<()> {
     let ends = matches!(step, RestoreStep::End(_));
-    ensure!(!ends || outset.has_kept_writes()?, "data is lost or out of reach; see `hotshard status`");
+    ensure!(
+        !ends || outset.has_kept_writes()?,
+        "data is lost or out of reach; see `hotshard status`"
+    );
     let map = checks.map(outset.take(step)?)?;
     ensure!(map.feed.restores.run(run).is_some_and(|it| it.has_ended == ends), OVERTAKEN);
     checks.map_where(|now| now.globals.settled >= map.globals.awaited).map(drop)
@@ -120,17 +125,21 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
     let (saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run));
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
-    let mut unknown = if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
-    let time = saved.each(present, Duration::from_secs(args.remember_ids.into()), |key, last, ids| {
-        unknown.remove(key);
-        let value = match last {
-            Last::Earlier(value) => Some(value),
-            Last::GivenUp(value) => Some(args.stale.then_some(value)),
-            Last::Present => None,
-        };
-        sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
-    })?;
-    unknown.keys().try_for_each(|key| sender.add(key, Ids::default(), Some(last_step(None, true))))?;
+    let mut unknown =
+        if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
+    let time =
+        saved.each(present, Duration::from_secs(args.remember_ids.into()), |key, last, ids| {
+            unknown.remove(key);
+            let value = match last {
+                Last::Earlier(value) => Some(value),
+                Last::GivenUp(value) => Some(args.stale.then_some(value)),
+                Last::Present => None,
+            };
+            sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
+        })?;
+    unknown
+        .keys()
+        .try_for_each(|key| sender.add(key, Ids::default(), Some(last_step(None, true))))?;
     Ok(Summary { last_change_ms: time.map(|it| it.0), ..sender.finish()? })
 }
 
@@ -154,7 +163,10 @@ impl Summary {
         for (&count, what) in [
             (kept, "kept their live values"),
             (left_absent, "stay absent, since they were deleted or expired after the loss"),
-            (lacking_ids, "may lack some ids, and if so answer DATALOSS to all until those would have been forgotten"),
+            (
+                lacking_ids,
+                "may lack some ids, and if so answer DATALOSS to all until those would have been forgotten",
+            ),
         ] {
             if count > 0 {
                 text += &format!("\nKeys that {what}: {count}.");

@@ -46,8 +46,10 @@ impl Key {
 
     /// It then refuses all ids until its own would have been forgotten.
     fn give_up_ids(&mut self, run: u64) {
-        let value = self.steps.pop_if(|step| !matches!(step, Write::Remember(_) | Write::Restoring(_)));
-        (self.last, self.ids) = (self.last.take().or(value), Ids { lack_some: true, ..Ids::default() });
+        let value =
+            self.steps.pop_if(|step| !matches!(step, Write::Remember(_) | Write::Restoring(_)));
+        (self.last, self.ids) =
+            (self.last.take().or(value), Ids { lack_some: true, ..Ids::default() });
         self.go_on(run);
     }
 
@@ -122,7 +124,7 @@ impl Sender {
                     }
                 }
                 if !key.go_on(self.run) {
-summary.lacking_ids += u64::from(key.ids.lack_some);
+                    summary.lacking_ids += u64::from(key.ids.lack_some);
                     return Ok(());
                 }
             }

@@ -10,7 +10,8 @@ use crate::support::{Local, Running, eventually, fails, succeeds};
 
 /// Waits until the ledger has all that was written so far.
 pub fn settle(local: &Local) {
-    let (metrics, began) = (local.cluster.process(Role::Ledger, 0).metrics.unwrap(), Instant::now());
+    let (metrics, began) =
+        (local.cluster.process(Role::Ledger, 0).metrics.unwrap(), Instant::now());
     eventually("the ledger has caught up", || {
         let waited = began.elapsed().saturating_sub(REQUEST_LIMIT).as_secs_f64();
         let text = http_get(metrics, "/metrics").unwrap_or_default().1;
@@ -64,10 +65,23 @@ fn deletes_and_expiries_after_the_loss_stand_although_the_ledger_has_not_seen_th
     tail(&local, "ledger-0", 5);
     local.cluster.kill(Role::Ledger, 0).unwrap();
     lose_all(&mut local);
-    write(&local, &["DEL budget:0", "SET budget:1 1", "DEL budget:1", "SET budget:2 1 PX 1", "SET budget:3 1"]);
+    write(
+        &local,
+        &[
+            "DEL budget:0",
+            "SET budget:1 1",
+            "DEL budget:1",
+            "SET budget:2 1 PX 1",
+            "SET budget:3 1",
+        ],
+    );
     // Neither the guard nor a tombstone runs out when ids do.
-    eventually("lost ids are forgotten", || !is_refused_as_lost(&mut local.redis(0), "HS.INCRBY clock 0 first"));
-    eventually("a later id is forgotten", || ask::<i64>(&mut local.redis(0), "HS.INCRBY clock 1 tick") > 1);
+    eventually("lost ids are forgotten", || {
+        !is_refused_as_lost(&mut local.redis(0), "HS.INCRBY clock 0 first")
+    });
+    eventually("a later id is forgotten", || {
+        ask::<i64>(&mut local.redis(0), "HS.INCRBY clock 1 tick") > 1
+    });
     for line in ["HS.INCRBY budget:4 1 refund", "HDEL budget:4 field", "EXPIRE budget:4 1"] {
         assert!(is_refused_as_lost(&mut local.redis(0), line), "{line}");
     }
@@ -86,7 +100,8 @@ fn a_ledger_that_was_behind_restores_nothing_unless_it_is_told_to() {
     let version = store.with_map(|map| map.version).unwrap();
     eventually("the map knows of pages that the ledger lacks", || {
         write(&local, &["DECR budget:0"]);
-        store.with_map(|map| map.feed.aged.values().map(|it| it.version).max()).unwrap() >= Some(version)
+        store.with_map(|map| map.feed.aged.values().map(|it| it.version).max()).unwrap()
+            >= Some(version)
     });
     store.leave(crate::support::PATIENCE);
     lose_all(&mut local);
@@ -106,7 +121,9 @@ fn a_new_cluster_guards_the_keys_of_a_ledger_that_joins_it() {
     let _ledger = Running::start(&mut new.command("ledger --data old --prefix budget: user:"));
     let store = new.embed();
     eventually("every node knows of the ledger", || {
-        store.with_map(|map| map.feed.ledgers.values().any(|it| it.since <= map.globals.settled)).unwrap()
+        store
+            .with_map(|map| map.feed.ledgers.values().any(|it| it.since <= map.globals.settled))
+            .unwrap()
     });
     store.leave(crate::support::PATIENCE);
     for line in [spend, "INCRBY budget:0 70"] {

@@ -40,7 +40,9 @@ impl State {
     fn apply(&mut self, action: Action) -> Value {
         let balance = self.value.unwrap_or(0);
         match action {
-            Action::Get => self.value.map_or(Value::Nil, |it| Value::BulkString(it.to_string().into())),
+            Action::Get => {
+                self.value.map_or(Value::Nil, |it| Value::BulkString(it.to_string().into()))
+            }
             Action::Set(value) => {
                 self.value = Some(value);
                 Value::Okay
@@ -90,15 +92,21 @@ impl Key {
         let mut after = self.states.clone();
         match result.as_ref().map_err(|error| error.code()) {
             Ok(reply) => {
-                let seems_absent = matches!((action, reply), (Action::Get, Value::Nil) | (Action::Delete, Value::Int(0)));
-                after.retain_mut(|it| it.apply(action) == *reply || seems_absent && phase == Phase::Unrestored);
+                let seems_absent = matches!(
+                    (action, reply),
+                    (Action::Get, Value::Nil) | (Action::Delete, Value::Int(0))
+                );
+                after.retain_mut(|it| {
+                    it.apply(action) == *reply || seems_absent && phase == Phase::Unrestored
+                });
             }
             Err(Some("UNKNOWN")) => {
                 after.iter_mut().for_each(|it| drop(it.apply(action)));
                 after.extend(self.states.clone());
             }
             Err(Some("TRYAGAIN")) => {}
-            Err(Some("DATALOSS")) if phase == Phase::Unrestored || matches!(action, Action::Spend(_)) => {}
+            Err(Some("DATALOSS"))
+                if phase == Phase::Unrestored || matches!(action, Action::Spend(_)) => {}
             Err(_) => after.clear(),
         }
         assert!(!after.is_empty(), "{:#?}\nbut the key had one of {:?}", self.record, self.states);
@@ -156,9 +164,15 @@ fn names() -> impl Iterator<Item = String> {
 }
 
 /// One run is killed and another is paused, each once `is_under_way`. A third ends, and then the second goes on.
-fn run_with_faults(local: &Local, line: &str, rng: &mut Rng, mut is_under_way: impl FnMut() -> bool) {
+fn run_with_faults(
+    local: &Local,
+    line: &str,
+    rng: &mut Rng,
+    mut is_under_way: impl FnMut() -> bool,
+) {
     let mut runs = [Signal::KILL, Signal::STOP].map(|signal| {
-        let mut run = Running::start(local.command(line).stdout(Stdio::null()).stderr(Stdio::null()));
+        let mut run =
+            Running::start(local.command(line).stdout(Stdio::null()).stderr(Stdio::null()));
         while run.0.try_wait().unwrap().is_none() {
             let is_due = is_under_way();
             thread::sleep(Duration::from_millis(if is_due { rng.u64(..100) } else { 2 }));
@@ -196,7 +210,8 @@ fn every_reply_is_right_through_two_losses_and_faults_in_the_commands_after_them
     let spending: usize = thread::scope(|scope| {
         let ending = Ending(phase);
         let nodes = (0..CLIENTS).map(|nth| (nth, local.redis_address(nth as usize % 3)));
-        let clients = Vec::from_iter(nodes.map(|(nth, node)| scope.spawn(move || client(nth, node, phase))));
+        let clients =
+            Vec::from_iter(nodes.map(|(nth, node)| scope.spawn(move || client(nth, node, phase))));
         for is_total in [true, false] {
             settle(&local);
             // The clients rest until the ledger has it all, since a loss may take its last second.

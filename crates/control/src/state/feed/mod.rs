@@ -3,7 +3,7 @@
 mod restores;
 
 use hotshard_format::feed::Progress;
-use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
     Border, Change, FeedChange, FeedProposal, Item, Ledger, SegmentState, Space, Topic,
@@ -187,9 +187,9 @@ impl State {
     pub(super) fn bound_feed(&mut self) {
         while let Some(item) = self.item_in_the_way() {
             for id in item.readers.clone() {
- self.note_kept(self.map.feed.ledgers[&id].prefixes.clone());
- self.drop_ledger(id);
-}
+                self.note_kept(self.map.feed.ledgers[&id].prefixes.clone());
+                self.drop_ledger(id);
+            }
         }
     }
 

@@ -51,7 +51,10 @@ impl State {
             it.runs.iter_mut().for_each(|run| run.id = 0);
         });
         let feed = &self.map.feed;
-        self.raise_guard(feed.prefixes().chain(&feed.restores.kept).cloned().collect(), Guard::Lost);
+        self.raise_guard(
+            feed.prefixes().chain(&feed.restores.kept).cloned().collect(),
+            Guard::Lost,
+        );
     }
 
     /// Whether the step would change anything.
@@ -110,7 +113,10 @@ impl State {
 
     pub(in crate::state) fn note_restored(&mut self, keys: Selection, era_began: MapVersion) {
         let restored = &self.map.feed.restored;
-        if era_began == self.map.last_forfeit && self.census.lost() == 0 && !restored.contains(&keys) {
+        if era_began == self.map.last_forfeit
+            && self.census.lost() == 0
+            && !restored.contains(&keys)
+        {
             self.change(Change::Feed(FeedChange::Restored([&restored[..], &[keys]].concat())));
         }
     }

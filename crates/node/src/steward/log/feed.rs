@@ -65,12 +65,15 @@ impl Feeder {
         let feed = &ctx.map.feed;
         self.stretches.retain(|it| {
             let may_be_listed = self.segments.contains(&it.topic) && !feed.ledgers.is_empty();
-            (may_be_listed || feed.items.contains_key(&it.topic)) && feed.aged.get(&it.topic) < Some(&it.progress)
+            (may_be_listed || feed.items.contains_key(&it.topic))
+                && feed.aged.get(&it.topic) < Some(&it.progress)
         });
         let aged = self.stretches.iter().filter(|it| {
             let row = it.topic.segment.and_then(|id| ctx.map.log_segment(id));
-            let mut servers = row.iter().flat_map(|row| &row.replicas).map(|replica| replica.server);
-            it.progress.committed <= committed && servers.any(|id| ctx.pool.has_answered(id, it.ended + AGED))
+            let mut servers =
+                row.iter().flat_map(|row| &row.replicas).map(|replica| replica.server);
+            it.progress.committed <= committed
+                && servers.any(|id| ctx.pool.has_answered(id, it.ended + AGED))
         });
         let aged = Vec::from_iter(aged.map(|it| (it.topic, it.progress)));
         if !aged.is_empty() && self.ageing.proposal_due(ctx.now) {

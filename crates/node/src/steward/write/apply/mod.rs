@@ -154,7 +154,8 @@ impl<'a> State<'a> {
         let held =
             if record.role == Role::Value { record.content().into() } else { Self::default() };
         let is_known = ctx.map.feed.restores.guard(record.key).is_some()
-            && (record.role == Role::Value || (record.role, record.value) == (Role::Tombstone, REMOVED));
+            && (record.role == Role::Value
+                || (record.role, record.value) == (Role::Tombstone, REMOVED));
         Self { ids: Recent::of(ctx, record), known: is_known.then(|| remember_until(ctx)), ..held }
     }
 

@@ -75,7 +75,8 @@ impl Recent {
         let differs = known.kept_until(Until::NEVER) != seen.kept_until(Until::NEVER);
         let place = differs.then(|| self.list().iter().position(|it| *it == known)).flatten();
         let Some(place) = place else { return false };
-        self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()].copy_from_slice(seen.as_bytes());
+        self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()]
+            .copy_from_slice(seen.as_bytes());
         self.recall(seen);
         true
     }

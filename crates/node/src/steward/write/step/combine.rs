@@ -117,7 +117,7 @@ impl WriteStep<'_> {
         let queued = self.queue.writes().len();
         let (replies, dates) = self.apply_queued(&mut group);
         let Group { mut state, gate, .. } = group;
-        self.ids.meet(state.ids.newest_until());
+        self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
         let parts = (&mut self.shard.histories, &mut *self.ids);
         gate.close(self.ctx, &state.ids, self.queue.writes().is_empty(), parts);
         self.count(&state, replies.len());
@@ -257,7 +257,7 @@ impl WriteStep<'_> {
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
         let terms = terms(self.ctx, key, until);
-        ids::unless_it_foils_a_restore(self.ctx, (key, state), write, |state, write| {
+        ids::under_guard(self.ctx, (key, state), write, |state, write| {
             match self.ctx.map.globals.space {
                 Space::Crowded => state.apply_unless_it_grows(write, terms),
                 _ => state.apply(write, terms),

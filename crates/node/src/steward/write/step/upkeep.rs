@@ -109,7 +109,7 @@ impl WriteStep<'_> {
                 continue;
             };
             let mut state = State::of(self.ctx, record);
-            self.ids.meet(state.ids.newest_until());
+            self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
             state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
             if expired && state.value_length() > 0 && !self.may_store_again(slot) {
@@ -120,6 +120,7 @@ impl WriteStep<'_> {
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
             let (left, count) = match (record.role, expired) {
                 (Role::Value, true) => (left, &mut counters.expirations),
+                (_, true) if state.known.is_some() => (left, &mut counters.relocations),
                 (_, true) => (None, &mut counters.id_records_expired),
                 (Role::Chunk, false) => (Some(record), &mut counters.relocations),
                 (_, false) => (left, &mut counters.relocations),
