@@ -39,7 +39,8 @@ impl Checks<'_> {
             match self.store.with_map(Map::clone).filter(&holds) {
                 None if began.elapsed() < PATIENCE => thread::sleep(LOOK / 10),
                 map => {
-                    return map.context("the cluster's map does not move on; see `hotshard status`");
+                    return map
+                        .context("the cluster's map does not move on; see `hotshard status`");
                 }
             }
         }
