@@ -4,7 +4,6 @@
 //! alone cannot tell, so such a row is compared with its key before it replaces it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use hotshard_format::fields::Fields;
@@ -71,11 +70,9 @@ impl Columns {
     /// Reads to the end.
     pub fn of(rows: &mut dyn Rows) -> Result<Self> {
         let (mut columns, mut notes) = (Self::default(), Notes::default());
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         while let Some(mut row) = rows.next_row(&mut notes)? {
             columns.compare(&mut row);
-            let has_expired = matches!(row.expiry, Expiry::At(at) if u128::from(at.0) <= now);
-            if !row.deletes() && !row.is_skipped() && !has_expired {
+            if !row.deletes() && !row.is_skipped() && !row.has_expired() {
                 columns.keys.add(&row.key);
                 columns.bytes += (row.key.len() + row.value.len()) as u64;
             }

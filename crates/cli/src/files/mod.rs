@@ -23,11 +23,13 @@ use std::fmt;
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_control::Era;
 use hotshard_format::fields::Fields;
 use hotshard_format::record::Kind;
+use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Error, Expiry};
 use hotshard_format::{MAX_KEY, MAX_VALUE};
 use indicatif::ProgressBar;
@@ -132,6 +134,10 @@ impl Row<'_> {
         self.kind == Kind::Hash && self.value.is_empty()
     }
 
+    pub fn has_expired(&self) -> bool {
+        matches!(self.expiry, Expiry::At(at) if at <= now())
+    }
+
     pub fn merge(&mut self) {
         self.merges = !self.deletes();
         let is_stated = self.gaps.is_some_and(|gaps| gaps.expiry == gaps::ExpiryGap::Stated);
@@ -153,6 +159,11 @@ impl Row<'_> {
         };
         string.into_iter().chain(Fields::new(hash).iter().map(|(_, value)| value))
     }
+}
+
+/// By this machine's clock.
+pub fn now() -> UnixMillis {
+    UnixMillis(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 /// A file being read.

@@ -5,9 +5,7 @@
 
 use std::hash::{Hash, Hasher};
 use std::ops::Add;
-use std::time::UNIX_EPOCH;
 
-use hotshard_client::Expiry;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,10 +28,9 @@ pub enum Fate {
 
 impl Fate {
     pub fn of_storing(row: &Row) -> Self {
-        let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        match row.expiry {
+        match row {
             _ if row.deletes() => Self::Deleted,
-            Expiry::At(at) if u128::from(at.0) <= now() => Self::Expired,
+            _ if row.has_expired() => Self::Expired,
             _ => Self::Stored,
         }
     }

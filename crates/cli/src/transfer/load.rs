@@ -6,11 +6,12 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Expiry, Fields, Kind};
 
 use super::backup::kept_beside;
 use super::census::{Census, Fate};
+use super::in_doubt::InDoubt;
 use super::losses::Outset;
 use super::pace::Pace;
 use super::source::Source;
@@ -134,9 +135,14 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
     }
     let guests = args.membership.join(announcement(args, &source))?;
     let outset = Outset::note(&args.membership)?;
+    ensure!(
+        outset.status.era.is_some() && outset.status.unreadable == 0,
+        "nothing was loaded, since data is being given up, or still is lost or out of reach. See \
+         `hotshard status`; after a loss, run `hotshard accept-loss` and any `hotshard restore` first"
+    );
     // They would bring back what was spent or erased since, and the ledger would take that for news.
     let restorable = if args.ledger_keys { &[] } else { &outset.status.restorable_prefixes[..] };
-    let (spared, mut left_out) = (Spared::default(), 0);
+    let (spared, in_doubt, mut left_out) = (Spared::default(), InDoubt::default(), 0);
     let live = match args.overwrite || args.reading.as_written {
         _ if args.if_absent => Live::Keep,
         true => Live::Overwrite,
@@ -148,7 +154,7 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
             let (sender, batches) = mpsc::sync_channel(QUEUED_BATCHES);
             feeders.push(Feeder { sender, batch: Batch::default() });
             let census = Census::new(guests.0.len());
-            streams.push(scope.spawn(|| writer::run(store, batches, live, census)));
+            streams.push(scope.spawn(|| writer::run(store, batches, live, &in_doubt, census)));
         }
         let mut dealer = Dealer { feeders, pace: args.rate.map(Pace::new) };
         let go_on = || (!stop.is_requested()).then_some(()).context("interrupted");
@@ -173,16 +179,22 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
             "data was lost or put out of reach while the load ran, or still is; run it again"
         );
         Ok(counts)
-    })?;
+    });
+    let counts = counts.and_then(|counts| match args.reading.skip_missing {
+        true => Ok(counts),
+        false => spared.refuse(source.files).map(|()| counts),
+    });
+    // No other failure may hide these rows, since it would be taken as a reason to load them again.
+    let counts = match (counts, in_doubt.refuse()) {
+        (Err(error), Err(doubt)) => bail!("{error:#}. Also, {doubt}"),
+        (counts, doubt) => doubt.and(counts)?,
+    };
     if left_out > 0 {
         note(format!(
             "{left_out} keys were left for `hotshard restore`, since a ledger has followed them; --ledger-keys loads them too"
         ));
         (source.progress.rows, source.skipped) =
             (source.progress.rows - left_out, source.skipped + left_out);
-    }
-    if !args.reading.skip_missing {
-        spared.refuse(source.files)?;
     }
     Ok(source.summary(counts))
 }

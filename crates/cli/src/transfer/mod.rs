@@ -5,6 +5,8 @@ mod backup;
 mod census;
 pub mod disputed;
 pub mod dump;
+mod effect;
+mod in_doubt;
 pub mod load;
 mod losses;
 mod pace;
@@ -82,7 +84,8 @@ impl Drop for Guests {
     }
 }
 
-/// Passes on an error unless the request should be sent again. `since` is when it first failed.
+/// Passes on an error unless there should be another try. `since` is when the first failed. A write that
+/// ended as unknown may have applied, so its caller must not send one that could apply again.
 fn allow_retry(error: Error, since: &mut Option<Instant>) -> Result<()> {
     let patience = match error {
         Error::TryAgain | Error::Unknown => PATIENCE,

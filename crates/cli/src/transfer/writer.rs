@@ -1,4 +1,7 @@
 //! One stream of a load: many puts in flight, but never two for one key.
+//!
+//! A write is sent again only if it is known not to have applied. One that ends as unknown may have, and a
+//! client may have changed its key since. So the key is only read, and the row is *in doubt* unless it shows there.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -10,15 +13,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use hotshard_client::{
-    Condition, Done, Error, Expiry, ExpiryGuard, Fields, FieldsBuf, Job, Kind, Outcome, Pipeline,
-    REQUEST_LIMIT, Store, Write,
+    Done, Error, Expiry, Job, Kind, Outcome, Pipeline, REQUEST_LIMIT, Store, UnixMillis, Write,
 };
 use rustc_hash::FxHashMap;
 
 use super::census::{Census, Counts, Fate};
+use super::effect;
+use super::in_doubt::InDoubt;
 use super::spared::Spared;
 use super::{PAUSE, allow_retry, flush_and_wait, pipeline};
-use crate::files::{Gaps, Row, quoted};
+use crate::files::{Gaps, Row, now, quoted};
 
 /// No more rows are taken while this much is held.
 const WINDOW_BYTES: usize = 3 << 20;
@@ -106,7 +110,7 @@ impl Held {
         Row { key: part(0), kind, value: part(1), expiry, merges, gaps, era: None }
     }
 
-    /// Whether it is first stored only if its key is absent, and otherwise compared with it.
+    /// Whether it has yet to be compared with its key.
     fn looks_first(&self, live: Live<'_>) -> bool {
         matches!(live, Live::Spare(_)) && self.stage == Stage::Fresh && self.row().may_harm()
     }
@@ -135,7 +139,7 @@ pub enum Live<'a> {
 struct Flight {
     held: Held,
     failing_since: Option<Instant>,
-    /// An earlier try may have applied.
+    /// Its write may have applied, so from now on it only reads.
     is_in_doubt: bool,
     /// Later rows with the same hash. They wait, so that a key's rows apply in order.
     behind: VecDeque<Held>,
@@ -148,6 +152,8 @@ struct Writer<'a> {
     retries: VecDeque<(Instant, u64)>,
     held_bytes: usize,
     live: Live<'a>,
+    in_doubt: &'a InDoubt,
+    began: UnixMillis,
     /// Of the rows that have just ended. The census takes them together, so that its cache misses overlap.
     fates: Vec<(u64, Fate)>,
 }
@@ -157,11 +163,13 @@ pub fn run(
     store: &Store,
     batches: Receiver<Batch>,
     live: Live<'_>,
+    in_doubt: &InDoubt,
     mut census: Census,
 ) -> Result<Counts> {
     let (flights, retries, held_bytes, fates) = Default::default();
     let pipeline = pipeline(store);
-    let mut writer = Writer { pipeline, flights, retries, held_bytes, live, fates };
+    let mut writer =
+        Writer { pipeline, flights, retries, held_bytes, live, in_doubt, began: now(), fates };
     let mut results = Vec::new();
     loop {
         if writer.flights.is_empty() {
@@ -223,24 +231,31 @@ impl Writer<'_> {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
-        let looked = !flight.held.is_plain && flight.held.looks_first(self.live);
         // A list succeeds even if its steps fail.
-        let failure = result.as_ref().ok().and_then(|it| it.steps().find_map(Result::err));
+        let failure = result.as_ref().ok().filter(|_| !flight.reads(self.live));
+        let failure = failure.and_then(|it| it.steps().find_map(Result::err));
         let fate = match failure.map_or(result, Err) {
+            Ok(found) if flight.is_in_doubt => {
+                flight.settle(&found, self.live, self.began).unwrap_or_else(|| {
+                    self.in_doubt.add(&flight.held.row().key);
+                    Fate::Existed
+                })
+            }
             Ok(_) if flight.held.is_plain => Fate::Stored,
-            Ok(outcome) => match (self.live, outcome.steps().next().and_then(Result::ok)) {
-                (Live::Spare(spared), Some(ref found))
-                    if looked && let Some(live) = found.inspected() =>
-                {
-                    let Some(harm) = flight.held.row().harm_to(live) else {
-                        (flight.held.stage, flight.failing_since) = (Stage::Harmless, None);
-                        flight.submit(&mut self.pipeline, hash, self.live);
-                        return Ok(());
-                    };
-                    flight.held.spare(spared, harm)
-                }
-                _ => flight.fate(&outcome, self.live),
-            },
+            // A key that is lost has nothing left to harm.
+            found @ (Ok(_) | Err(Error::DataLoss))
+                if let Live::Spare(spared) = self.live
+                    && flight.held.looks_first(self.live) =>
+            {
+                let live = found.as_ref().ok().and_then(Outcome::inspected);
+                let Some(harm) = live.and_then(|live| flight.held.row().harm_to(live)) else {
+                    (flight.held.stage, flight.failing_since) = (Stage::Harmless, None);
+                    flight.submit(&mut self.pipeline, hash, self.live);
+                    return Ok(());
+                };
+                flight.held.spare(spared, harm)
+            }
+            Ok(outcome) => flight.fate(&outcome, self.live),
             Err(Error::WrongType) if let Live::Spare(spared) = self.live => {
                 flight.held.spare(spared, flight.held.row().clash())
             }
@@ -273,57 +288,33 @@ impl Writer<'_> {
 }
 
 impl Flight {
+    fn reads(&self, live: Live<'_>) -> bool {
+        self.is_in_doubt || !self.held.is_plain && self.held.looks_first(live)
+    }
+
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
         let row = self.held.row();
-        let Row { ref key, kind, ref value, expiry, .. } = row;
-        let looks_first = self.held.looks_first(live);
-        let if_absent = looks_first || matches!(live, Live::Keep);
-        let condition = if if_absent { Condition::Absent } else { Condition::Always };
-        let put = |return_old| Write::Put {
-            value: value.to_vec(),
-            condition: condition.clone(),
-            expiry,
-            return_old,
+        let write = match self.reads(live) {
+            true => Write::Inspect,
+            false => effect::write(&row, matches!(live, Live::Keep)),
         };
-        let write = match kind {
-            // Asking for the old value makes a put fail on a hash.
-            Kind::String if row.merges && !if_absent => Write::Atomic(vec![put(true)]),
-            Kind::String => put(false),
-            Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
-            Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
-            Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
-        };
-        // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
-        let asks_value = looks_first || if_absent && self.is_in_doubt;
-        let write = if asks_value { Write::Atomic(vec![Write::Inspect, write]) } else { write };
-        let job = Job::BulkWrite { key: key.to_vec(), write, patience: REQUEST_LIMIT };
+        let job = Job::BulkWrite { key: row.key.to_vec(), write, patience: REQUEST_LIMIT };
         pipeline.submit(hash, job, REQUEST_LIMIT);
     }
 
     fn fate(&self, outcome: &Outcome, live: Live<'_>) -> Fate {
-        let is_ours = |found: Outcome| found.old.is_none_or(|old| *old == *self.held.row().value);
-        let stored = match outcome.steps().next() {
-            _ if !matches!(live, Live::Keep) => true,
-            _ if self.held.row().deletes() => !outcome.existed,
-            Some(inspected) => inspected.is_ok_and(is_ours),
-            None => outcome.applied,
-        };
-        if stored { Fate::of_storing(&self.held.row()) } else { Fate::Existed }
+        match live {
+            Live::Keep if outcome.existed => Fate::Existed,
+            _ => Fate::of_storing(&self.held.row()),
+        }
     }
-}
 
-/// Sets the fields in one change. The key and each field keep their expiry unless they are given one.
-fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
-    let [plain, timed]: [FieldsBuf; 2] = [false, true]
-        .map(|is_timed| given.entries().filter(|it| it.expires.is_some() == is_timed).collect());
-    let put =
-        Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
-    if timed.fields().is_empty() && expiry == Expiry::Keep {
-        return put;
+    /// The fate of a row whose write may have applied, if sending it again would change nothing.
+    fn settle(&self, found: &Outcome, live: Live<'_>, began: UnixMillis) -> Option<Fate> {
+        let row = self.held.row();
+        match effect::shows(&row, found.inspected(), began..=now()) {
+            true => Some(Fate::of_storing(&row)),
+            false => (found.existed && matches!(live, Live::Keep)).then_some(Fate::Existed),
+        }
     }
-    let mut steps = vec![put, Write::SetFields { fields: timed, replace: true }];
-    if expiry != Expiry::Keep {
-        steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
-    }
-    Write::Atomic(steps)
 }

@@ -12,6 +12,7 @@ mod loss;
 mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;
+mod paused_load;
 mod pipelines;
 mod ports;
 mod racks;

@@ -13,16 +13,14 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use crate::files::expiry::{EXPIRES, FIELD_EXPIRES};
 use crate::files::members::{BASE64, FIELDS};
 
+const KEY: [&str; 2] = ["key", "key_base64"];
+
 pub fn write(output: &mut impl Write, record: Record, Era(era): Era) -> io::Result<()> {
     let mut json = serde_json::Serializer::new(&mut *output);
     let mut line = json.serialize_map(None)?;
-    let mut member = |[plain, encoded]: [&str; 2], bytes| match str::from_utf8(bytes) {
-        Ok(text) => line.serialize_entry(plain, text),
-        Err(_) => line.serialize_entry(encoded, &BASE64_STANDARD.encode(bytes)),
-    };
-    member(["key", "key_base64"], record.key)?;
+    write_bytes(&mut line, KEY, record.key)?;
     match record.kind {
-        Kind::String => member(["value", BASE64], record.value)?,
+        Kind::String => write_bytes(&mut line, ["value", BASE64], record.value)?,
         Kind::Hash => write_fields(&mut line, Fields::new(record.value))?,
     }
     if let Some(at) = record.expires {
@@ -31,6 +29,26 @@ pub fn write(output: &mut impl Write, record: Record, Era(era): Era) -> io::Resu
     line.serialize_entry("dump", &format_args!("{era:016x}"))?;
     line.end()?;
     output.write_all(b"\n")
+}
+
+/// A line that only names a key.
+pub fn write_key(output: &mut impl Write, key: &[u8]) -> io::Result<()> {
+    let mut json = serde_json::Serializer::new(&mut *output);
+    let mut line = json.serialize_map(None)?;
+    write_bytes(&mut line, KEY, key)?;
+    line.end()?;
+    output.write_all(b"\n")
+}
+
+fn write_bytes<M: SerializeMap>(
+    line: &mut M,
+    [plain, encoded]: [&str; 2],
+    bytes: &[u8],
+) -> Result<(), M::Error> {
+    match str::from_utf8(bytes) {
+        Ok(text) => line.serialize_entry(plain, text),
+        Err(_) => line.serialize_entry(encoded, &BASE64_STANDARD.encode(bytes)),
+    }
 }
 
 fn write_fields<M: SerializeMap>(line: &mut M, fields: Fields) -> Result<(), M::Error> {

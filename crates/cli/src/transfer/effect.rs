@@ -1,0 +1,122 @@
+//! The write that stores a row, and what that leaves in its key.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use hotshard_client::{Condition, Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, UnixMillis, Write};
+use hotshard_format::record::Content;
+
+use crate::files::Row;
+
+/// How far a steward's clock may be ahead of the load's before its expiry times are taken for a client's.
+const AHEAD_MILLIS: u64 = 1000;
+
+pub fn write(row: &Row, if_absent: bool) -> Write {
+    let Row { kind, ref value, expiry, .. } = *row;
+    let condition = if if_absent { Condition::Absent } else { Condition::Always };
+    let put = |return_old| Write::Put {
+        value: value.to_vec(),
+        condition: condition.clone(),
+        expiry,
+        return_old,
+    };
+    match kind {
+        // Asking for the old value makes a put fail on a hash.
+        Kind::String if row.merges && !if_absent => Write::Atomic(vec![put(true)]),
+        Kind::String => put(false),
+        Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
+        Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
+        Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
+    }
+}
+
+/// Sets the fields in one change. The key and each field keep their expiry unless they are given one.
+fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
+    let [plain, timed]: [FieldsBuf; 2] = [false, true]
+        .map(|is_timed| given.entries().filter(|it| it.expires.is_some() == is_timed).collect());
+    let put =
+        Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
+    if timed.fields().is_empty() && expiry == Expiry::Keep {
+        return put;
+    }
+    let mut steps = vec![put, Write::SetFields { fields: timed, replace: true }];
+    if expiry != Expiry::Keep {
+        steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
+    }
+    Write::Atomic(steps)
+}
+
+/// Whether a key that is `live` now is just as the row would have left it at some time `during` the load.
+pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMillis>) -> bool {
+    let (began, now) = during.into_inner();
+    let has_passed = |at: Option<UnixMillis>| at.is_some_and(|at| at <= now);
+    let given = || Fields::new(&row.value).entries();
+    let Some(live) = live else {
+        return matches!(row.expiry, Expiry::At(at) if at <= now)
+            || row.kind == Kind::Hash && given().all(|field| has_passed(field.expires));
+    };
+    let has_expiry = match row.expiry {
+        Expiry::Keep => true,
+        Expiry::Never => live.expires.is_none(),
+        Expiry::At(at) => live.expires == Some(at),
+        Expiry::AfterMillis(millis) => live
+            .expires
+            .is_some_and(|at| (began.0 + millis..=now.0 + millis + AHEAD_MILLIS).contains(&at.0)),
+    };
+    let has_fields = || {
+        let mut held =
+            BTreeMap::from_iter(Fields::new(live.value).entries().map(|it| (it.name, it)));
+        let has_all = given().all(|field| match held.remove(field.name) {
+            Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
+            Some(held) => (held.value, held.expires) == (field.value, field.expires),
+            None => has_passed(field.expires),
+        });
+        has_all && (row.merges || held.is_empty())
+    };
+    has_expiry
+        && live.kind == row.kind
+        && if row.kind == Kind::Hash { has_fields() } else { live.value == &*row.value }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row(kind: Kind, value: &[u8], expiry: Expiry) -> Row<'_> {
+        Row { kind, value: value.into(), expiry, ..Row::default() }
+    }
+
+    fn shows_in(row: &Row, value: Option<&[u8]>, expires: Option<u64>) -> bool {
+        let live = |value| Content { kind: row.kind, value, expires: expires.map(UnixMillis) };
+        shows(row, value.map(live), UnixMillis(10_000)..=UnixMillis(20_000))
+    }
+
+    #[test]
+    fn a_string_shows_only_with_its_value_and_its_expiry() {
+        let lasting = row(Kind::String, b"1000", Expiry::Never);
+        assert!(shows_in(&lasting, Some(b"1000"), None));
+        assert!(!shows_in(&lasting, Some(b"600"), None) && !shows_in(&lasting, None, None));
+        assert!(!shows_in(&lasting, Some(b"1000"), Some(75_000)));
+        let brief = Row { expiry: Expiry::AfterMillis(60_000), ..lasting };
+        let times = [None, Some(69_000), Some(75_000), Some(90_000)];
+        assert_eq!(
+            times.map(|it| shows_in(&brief, Some(b"1000"), it)),
+            [false, false, true, false]
+        );
+        assert!(shows_in(&Row { expiry: Expiry::At(UnixMillis(5)), ..brief }, None, None));
+    }
+
+    #[test]
+    fn only_a_merged_hash_shows_among_further_fields() {
+        let encoded = |fields: &[_]| FieldsBuf::from_iter(fields.iter().copied()).into_bytes();
+        let [given, spent, more] =
+            [&[("a", "9")][..], &[("a", "5")], &[("b", "1"), ("a", "9")]].map(encoded);
+        for merges in [false, true] {
+            let row = Row { merges, ..row(Kind::Hash, &given, Expiry::Never) };
+            let verdicts = [&given, &spent, &more].map(|it| shows_in(&row, Some(it), None));
+            assert_eq!(verdicts, [true, false, merges]);
+        }
+        let delete = row(Kind::Hash, b"", Expiry::Never);
+        assert!(shows_in(&delete, None, None) && !shows_in(&delete, Some(&given), None));
+    }
+}
