@@ -13,12 +13,13 @@ mod marks;
 mod message;
 mod pacer;
 mod proposal;
+mod restores;
 mod rows;
 mod twin;
 mod upgrade;
 mod watermark;
 
-pub use bequest::{Bequest, BequestKind};
+pub use bequest::{Bequest, BequestKind, Stranded};
 pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
 pub use counters::Counters;
@@ -33,6 +34,7 @@ pub use message::{
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
+pub use restores::{Guard, RestoreStep, Restores, Run};
 pub use rows::*;
 pub use twin::Twin;
 pub use upgrade::Rules;

@@ -161,6 +161,7 @@ impl State {
         self.release_kept();
         self.bound_feed();
         self.review_needed();
+        self.review_stranded();
         self.release_tails();
         self.pool.release(&self.map);
         self.follow_circles();
@@ -252,7 +253,8 @@ impl State {
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
-            Step::ForgoRestore => self.edit_unrestored(Vec::clear),
+            Step::Restore(step) => self.restore_step(step),
+            Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

@@ -7,7 +7,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
-use super::{Known, Pause, WriteStep, longest_entry};
+use super::{Known, Pause, WriteStep, is_nameless, longest_entry};
 use crate::channel::pool::Unreadable;
 use crate::steward::log::changes::Change;
 use crate::steward::owned_record::OwnedRecord;
@@ -109,7 +109,7 @@ impl WriteStep<'_> {
                 continue;
             };
             let mut state = State::of(self.ctx, record);
-            self.ids.meet(state.ids.newest_until());
+            self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
             state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
             if expired && state.value_length() > 0 && !self.may_store_again(slot) {
@@ -120,6 +120,7 @@ impl WriteStep<'_> {
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
             let (left, count) = match (record.role, expired) {
                 (Role::Value, true) => (left, &mut counters.expirations),
+                (_, true) if state.known.is_some() => (left, &mut counters.relocations),
                 (_, true) => (None, &mut counters.id_records_expired),
                 (Role::Chunk, false) => (Some(record), &mut counters.relocations),
                 (_, false) => (left, &mut counters.relocations),
@@ -159,6 +160,7 @@ impl WriteStep<'_> {
         let chore = self.queue.chore();
         let any_lost = known.clone().any(|(.., record)| record.is_none());
         let any_awaited = known.clone().any(|(_, slot, _)| slot.is_awaited());
+        let any_nameless = known.clone().any(is_nameless);
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         if own.is_none() && any_awaited {
@@ -172,6 +174,10 @@ impl WriteStep<'_> {
             self.end_chore(Done::Read { seen: ids.or((!any_lost).then_some(&[])), after_loss });
             return Ok(());
         };
+        if own.is_none() && any_nameless {
+            self.end_chore(Done::Written(None));
+            return Ok(());
+        }
         let (key, ids) = (chore.key.clone(), ids.to_vec());
         let place = own
             .map(|(position, slot, _)| (position, slot))
