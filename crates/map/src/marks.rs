@@ -3,7 +3,7 @@
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bequest, Map, Shard, Stranded};
+use crate::{Bequest, Map, Rules, Shard, Stranded};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
@@ -68,7 +68,8 @@ impl Map {
     pub fn cleaner_of(&self, shard: &Shard) -> Incarnation {
         let steward = shard.placement.steward;
         let recoverer = self.recoveries.get(&steward).and_then(|row| row.recoverer);
-        recoverer.filter(|_| self.is_marked(Mark::Footerless(steward))).unwrap_or(steward)
+        let stands_in = self.is_marked(Mark::Footerless(steward)) && !self.before(Rules::V0_5);
+        recoverer.filter(|_| stands_in).unwrap_or(steward)
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hotshard_format::feed::Selection;
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use hotshard_map::{
-    self as today, Ageing, Bytes, Circles, Globals, InPlace, Item, Ledger, Mark, Member, Passed,
-    Recovery, Segment, Server, Settings, Shard, Topic, Twin,
+    self as today, Ageing, Bytes, Circles, InPlace, Item, Ledger, Mark, Member, Passed, Recovery,
+    Rules, Segment, Server, Settings, Shard, Space, Topic, Twin,
 };
 use serde::Deserialize;
 
@@ -51,7 +51,7 @@ impl From<Map> for today::Map {
         Self {
             version: old.version,
             settings: old.settings,
-            globals: old.globals,
+            globals: old.globals.into(),
             members: old.members,
             fences: old.fences,
             servers: old.servers,
@@ -86,5 +86,36 @@ struct Feed {
 impl From<Feed> for today::Feed {
     fn from(Feed { ledgers, items, retained, restored }: Feed) -> Self {
         Self { ledgers, items, retained, restored, ..Self::default() }
+    }
+}
+
+#[derive(Deserialize)]
+struct Globals {
+    settled: MapVersion,
+    floor: MapVersion,
+    last_retabling: MapVersion,
+    awaited: MapVersion,
+    last_eviction: MapVersion,
+    space: Space,
+    headroom: u32,
+    twins_begun: u64,
+    round: Option<MapVersion>,
+    rules: Rules,
+}
+
+impl From<Globals> for today::Globals {
+    fn from(old: Globals) -> Self {
+        Self {
+            settled: old.settled,
+            floor: old.floor,
+            last_retabling: old.last_retabling,
+            awaited: old.awaited,
+            last_eviction: old.last_eviction,
+            space: old.space,
+            headroom: old.headroom,
+            twins_begun: old.twins_begun,
+            round: old.round,
+            rules: old.rules,
+        }
     }
 }
