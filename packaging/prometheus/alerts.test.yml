@@ -70,11 +70,16 @@ tests:
       - { series: 'hotshard_ledger_lag_seconds{instance="stuck"}', values: 0+60x10 }
       - { series: 'hotshard_ledger_gaps_total{instance="prompt"}', values: 0x3 1x6 }
       - { series: 'hotshard_ledger_gaps_total{instance="stuck"}', values: 2x10 }
+      - { series: 'hotshard_ledger_lag_seconds{instance="down"}', values: 0.1 0.1 stale }
+      - { series: 'hotshard_ledger_gaps_total{instance="back"}', values: _x8 1 1 }
+      - { series: 'hotshard_ledger_recent_gap{instance="back"}', values: _x8 1 1 }
     promql_expr_test:
       - eval_time: 9m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="HotshardLedgerBehind", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="HotshardLedgerBehind", instance="down"}', value: 1 }
+          - { labels: '{alertname="HotshardLedgerGap", instance="back"}', value: 1 }
           - { labels: '{alertname="HotshardLedgerGap", instance="prompt"}', value: 1 }
 
   - name: two short repairs five minutes apart are not one that is stuck

@@ -159,15 +159,16 @@ groups:
   - name: hotshard-ledger
     rules:
       - alert: HotshardLedgerBehind
-        expr: hotshard_ledger_lag_seconds > 1
+        # One that does not run, as on a full disk, is behind too.
+        expr: last_over_time(hotshard_ledger_lag_seconds[1h]) unless hotshard_ledger_lag_seconds <= 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The ledger {{ $labels.instance }} is {{ $value }} s behind, so a power cut would lose that much."
-          action: Look at its disk, its CPU and its links to the memory servers, and at `hotshard status`.
+          summary: "The ledger {{ $labels.instance }} is down or over a second behind, so a power cut would lose changes."
+          action: Look at its log, its disk, its CPU and its links to the memory servers, and at `hotshard status`.
 
       - alert: HotshardLedgerGap
-        expr: increase(hotshard_ledger_gaps_total[1h]) > 0
+        expr: increase(hotshard_ledger_gaps_total[1h]) > 0 or hotshard_ledger_recent_gap == 1
         labels: { severity: warning }
         annotations:
           summary: "The feed of the ledger {{ $labels.instance }} has a gap."

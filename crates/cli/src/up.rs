@@ -86,6 +86,12 @@ pub fn run(args: Args) -> Result<()> {
         note(
             "the data of this folder's last cluster ended with its memory servers; starting empty",
         );
+        if let Some(data) = cluster.manifest().of(Role::Ledger).find_map(|it| it.data.as_deref()) {
+            note(format!(
+                "keys that its ledger has kept wait for `hotshard restore {}`; `hotshard accept-loss --no-restore` gives them up",
+                data.display()
+            ));
+        }
     }
     if !wait_serving(&mut cluster, patience, &stop)? {
         return Ok(());

@@ -44,7 +44,8 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         shards_recovering: orphaned.map(|(_, holding)| holding.shards()).sum(),
         moves: state.tally.moves,
         least_move_gap_ms: view.moves.least_gap.map(|gap| gap.as_millis() as u64),
-        under_replicated: count(|homes, map| homes.short(map)),
+        under_replicated: count(|homes, map| homes.short(map))
+            + crate::repair::retained(map).filter(|homes| homes.short(map)).count() as u64,
         unreadable: count(|homes, map| !homes.readable(map)),
         lost: state.census.lost(),
         era: (state.census.lost() == 0

@@ -16,6 +16,7 @@ use hotshard_format::ids::MapVersion;
 use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::Moment;
 use hotshard_link::{clock, random};
+use hotshard_map::Guard;
 use hotshard_metrics::{Samples, Subject};
 use hotshard_node::{Beginning, Delivery, Follower, Keeper};
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// A key is written to `values.db` once in this time, however often it changes.
 const FOLD_EVERY: Duration = Duration::from_secs(2);
 const PURGE_EVERY: Duration = Duration::from_secs(3600);
+const RECENT: Duration = Duration::from_secs(3600);
 const HEALTHY_LAG: Duration = Duration::from_secs(1);
 
 pub struct Ledger {
@@ -58,6 +60,9 @@ struct State {
     /// Every steward takes notes for it.
     follows: bool,
     started: Moment,
+    /// The lag when it started.
+    first_lag: Duration,
+    last_gap: Option<Moment>,
     complete: Moment,
     need: Option<Need>,
     /// It needs a scan, even if that cannot begin yet.
@@ -110,7 +115,10 @@ impl Ledger {
         values.fold(&reader)?;
         let (watch, (sender, deliveries)) = (Watch::default(), mpsc::channel());
         let (started, gaps, bytes) = (clock::now().moment, writer.head.gaps, writer.head.bytes);
-        *watch.0.state.lock() = State { started, gaps, bytes, ..State::default() };
+        let complete = Some(writer.head.standing.complete.0).filter(|it| *it > 0);
+        let first_lag =
+            Duration::from_millis(complete.map_or(0, |it| clock::now().wall.0.saturating_sub(it)));
+        *watch.0.state.lock() = State { started, first_lag, gaps, bytes, ..State::default() };
         let (position, keeper) =
             (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
         let Stamp { cluster, version } = writer.head.standing.whole_since;
@@ -223,7 +231,16 @@ impl Parts<'_> {
                 );
             }
             head.is_whole = !follows_gap;
-            head.standing.begin((how, since), scanned, is_awaited);
+            head.standing.begin(
+                (how, since),
+                scanned,
+                restores.guard_of_any(self.selection) >= Some(Guard::Foreign),
+            );
+        }
+        if position.number != head.position.number && complete != Moment::default() {
+            let now = clock::now();
+            head.standing.complete.0 =
+                now.wall.0.saturating_sub((now.moment - complete).as_millis() as u64);
         }
         (head.position, head.scans) = (position, head.scans.max(scans));
         let guarded = Some(restores.guarded).filter(|it| follows && *it <= settled);
@@ -244,6 +261,9 @@ impl Parts<'_> {
             (may_scan && version > MapVersion(0)).then_some(Need { since, from, is_restored });
         state.has_lapsed = !is_awaited && writer.head.standing.has_lapsed(scanned);
         (state.follows, state.complete) = (follows, state.complete.max(complete));
+        if state.gaps < writer.head.gaps {
+            state.last_gap = Some(clock::now().moment);
+        }
         (state.changes, state.gaps) = (state.changes + changes, writer.head.gaps);
         state.bytes = writer.head.bytes;
         Ok(())
@@ -330,7 +350,17 @@ impl Subject for Watch {
 
     fn measure(&self, samples: &mut Samples) {
         let state = *self.0.state.lock();
-        let lag = (clock::now().moment - state.complete.max(state.started)).as_secs_f64();
+        let now = clock::now().moment;
+        let lag = match state.complete < state.started {
+            true => (now - state.started + state.first_lag).as_secs_f64(),
+            false => (now - state.complete).as_secs_f64(),
+        };
+        let has_recent_gap = state.last_gap.is_some_and(|at| now - at < RECENT);
+        samples.gauge(
+            "ledger_recent_gap",
+            "Whether this process has met a gap in the last hour",
+            has_recent_gap,
+        );
         samples.gauge(
             "ledger_lag_seconds",
             "All changes that are older than this are on disk",

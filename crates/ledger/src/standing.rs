@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hotshard_format::ids::MapVersion;
-use hotshard_format::time::{Moment, REMEMBER_IDS_FOR, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{Moment, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis, plus_drift};
 use hotshard_link::clock;
 use hotshard_map::Map;
 use hotshard_node::{Beginning, Hole};
@@ -37,6 +37,8 @@ pub struct Standing {
     pub lacks_ids_until: u64,
     /// The blocks before this one are of format 1.
     pub inherited: u64,
+    /// It has all changes that were acknowledged by this time. Only the metrics go by it.
+    pub complete: UnixMillis,
 }
 
 impl Standing {
@@ -70,7 +72,7 @@ impl Standing {
         self.has_lapsed && !scanned.has_reached(self.whole_since)
     }
 
-    /// `is_awaited` says that the ledger's keys wait for a restore.
+    /// `is_awaited` says that the cluster has never had the ledger's values, and waits for them.
     pub fn begin(&mut self, (how, since): (Beginning, Stamp), scanned: Stamp, is_awaited: bool) {
         let is_new_cluster = since.cluster != self.whole_since.cluster;
         self.has_lapsed = match how {

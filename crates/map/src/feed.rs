@@ -15,8 +15,7 @@ pub struct Feed {
     /// One whose items cannot be kept any longer is taken out. That is how it learns of its gap.
     pub ledgers: BTreeMap<LedgerId, Ledger>,
     pub items: BTreeMap<Topic, Item>,
-    /// The cleaned segments that are still items. No slot points at them, so nothing waits for them
-    /// or repairs them.
+    /// The cleaned segments that are still items. No slot points at them, so nothing waits for them.
     pub retained: BTreeMap<SegmentId, Segment>,
     /// The keys that have been given their ids back since the last loss, including those that had none.
     pub restored: Vec<Selection>,
@@ -94,12 +93,21 @@ pub enum FeedProposal {
     Aged(Vec<(Topic, Progress)>),
     /// Asks for a barrier at this version or a later one, after which a ledger can scan.
     Settle(MapVersion),
+    /// Makes another version than this one, which shows a ledger that segments can be listed.
+    Probe(LedgerId, MapVersion),
 }
 
 impl Feed {
     #[inline]
     pub fn follows(&self, key: &[u8]) -> bool {
         !self.ledgers.is_empty() && self.prefixes().any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Whether every key that a ledger may have waits for a restore.
+    pub fn is_guarded(&self) -> bool {
+        let Restores { awaited, kept, runs, .. } = &self.restores;
+        self.prefixes().chain(kept).all(|it| awaited.contains_key(it))
+            && runs.iter().all(|it| !it.has_ended)
     }
 
     pub fn has_restored(&self, key: &[u8]) -> bool {

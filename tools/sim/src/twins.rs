@@ -14,9 +14,10 @@ impl World {
         for change in &delta.changes {
             let Change::Twin(segment, None) = *change else { continue };
             let Some(twin) = self.map_before.twins.get(&segment).copied() else { continue };
-            let row = self.map().segment(segment).filter(|it| it.replicas.contains(&twin.extent));
+            let row =
+                self.map().log_segment(segment).filter(|it| it.replicas.contains(&twin.extent));
             let Some(row) = row.cloned() else {
-                let is_freed = self.map().segment(segment).is_none();
+                let is_freed = self.map().log_segment(segment).is_none();
                 self.tally.add("twins dropped", 1);
                 self.tally.add("segments freed with a twin", is_freed.into());
                 continue;
@@ -27,7 +28,8 @@ impl World {
             let start = Address { segment, born: row.born, offset: 0 };
             let Some(whole) = self.whole_bytes(&twin.extent, start) else { continue };
             // An append that was given up may still come, so only what was trimmed is sure to count.
-            let old = self.map_before.segment(segment).into_iter().flat_map(|row| &row.replicas);
+            let old =
+                self.map_before.log_segment(segment).into_iter().flat_map(|row| &row.replicas);
             let trimmed = old.filter_map(|it| Some(self.footer(it, start)?.trimmed)).max();
             let end = self.footer(&twin.extent, start).map(|footer| footer.end);
             if end.is_none_or(|end| end > whole) || trimmed > Some(whole) {

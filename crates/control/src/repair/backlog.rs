@@ -38,7 +38,9 @@ impl Backlog {
 
     /// A segment with one replica left goes before those that only have to move.
     fn search(&mut self, view: View) {
-        let all = view.map.all_segments().map(|(id, row)| (id, Homes::of(&row.replicas)));
+        let retained = view.map.feed.retained.iter().map(|(id, row)| (*id, row));
+        let all =
+            retained.chain(view.map.all_segments()).map(|(id, row)| (id, Homes::of(&row.replicas)));
         let (safe, exposed): (Vec<_>, Vec<_>) =
             all.filter(|(_, homes)| self.sought.contains(homes)).partition(|(_, homes)| {
                 homes.servers().filter(|id| view.map.servers[id].up).count() == 2

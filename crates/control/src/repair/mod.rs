@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{SegmentId, ServerId};
-use hotshard_map::Segment;
+use hotshard_map::{Map, Mark, Segment, Space};
 
 use crate::command::Step;
 use crate::leader::{Reports, ServerWatch, View};
@@ -71,8 +71,20 @@ fn most_twins(supply: Supply, least: u64) -> usize {
 
 /// Where the segments lie that repair has yet to do and can read, with how many they are.
 fn overdue(view: View, servers: &ServerWatch) -> impl Iterator<Item = (Homes, u64)> {
-    let all = view.shared.state.census.of_kind(Kind::Segment);
+    let all = view
+        .shared
+        .state
+        .census
+        .of_kind(Kind::Segment)
+        .chain(retained(view.map).map(|homes| (homes, 1)));
     all.filter(move |(homes, _)| homes.readable(view.map) && needs_repair(*homes, view, servers))
+}
+
+/// Where the segments lie that only ledgers need, if there is room to repair them. No cleaning mends a flawed one.
+pub(crate) fn retained(map: &Map) -> impl Iterator<Item = Homes> {
+    let is_worth_it = |id| map.globals.space == Space::Ample && !map.is_marked(Mark::Flawed(id));
+    let all = map.feed.retained.iter().filter(move |(id, _)| is_worth_it(**id));
+    all.map(|(_, row)| Homes::of(&row.replicas)).filter(|homes| homes.readable(map))
 }
 
 /// The free segments that repair has yet to take. A replica that only changes racks gives its room back.

@@ -5,7 +5,7 @@
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Extent, Map, Mark, Segment, SegmentState, Twin};
+use hotshard_map::{Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, Twin};
 
 use super::{Homes, Kind, State};
 use crate::pool::{Content, usable};
@@ -13,10 +13,15 @@ use crate::pool::{Content, usable};
 /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
 /// counts is added to a sealed or kept segment, and a victim is about to be freed.
 pub(crate) fn staying_replica(id: SegmentId, map: &Map) -> Option<Extent> {
-    let row = map.segment(id).filter(|row| can_be_repaired(row, map))?;
+    let row = repairable(id, map).filter(|row| can_be_repaired(row, map))?;
     let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
     let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
     best_replica(row, map).filter(|_| is_still && is_free)
+}
+
+/// Release 0.4.0 did not repair the segments that only ledgers need.
+fn repairable(id: SegmentId, map: &Map) -> Option<&Segment> {
+    if map.before(Rules::V0_5) { map.segment(id) } else { map.log_segment(id) }
 }
 
 fn can_be_repaired(row: &Segment, map: &Map) -> bool {
@@ -50,12 +55,16 @@ impl State {
             let Some(twin) = self.twin(id, begun).filter(|twin| self.is_of_use(id, twin)) else {
                 continue;
             };
-            let row = self.map.segment(id).expect("a twin of use has a segment").clone();
+            let row = self.map.log_segment(id).expect("a twin of use has a segment").clone();
             let stays = best_replica(&row, &self.map).expect("and that has a replica");
             row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_replaced(*it));
             let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
             self.change(Change::Twin(id, None));
-            self.put_segment(id, Some(Segment { replicas, ..row }));
+            let row = Some(Segment { replicas, ..row });
+            match self.map.segment(id) {
+                Some(_) => self.put_segment(id, row),
+                None => self.change(Change::Feed(FeedChange::Retained(id, row))),
+            }
             self.tally.segments_repaired += 1;
         }
     }
@@ -100,7 +109,7 @@ impl State {
     }
 
     fn is_of_use(&self, id: SegmentId, twin: &Twin) -> bool {
-        self.map.segment(id).is_some_and(|row| can_be_repaired(row, &self.map))
+        repairable(id, &self.map).is_some_and(|row| can_be_repaired(row, &self.map))
             && self.map.servers.get(&twin.extent.server).is_some_and(usable)
             && !self.map.is_marked(Mark::Flawed(id))
             && self.may_propose(twin.copier)

@@ -50,7 +50,7 @@ pub struct Transfer {
 impl Transfer {
     /// It reads the replica that stays, since those are spread over many servers.
     pub fn new(ctx: &Context, segment: SegmentId, target: Extent) -> Self {
-        let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
+        let born = ctx.map.log_segment(segment).map(|row| row.born).unwrap_or_default();
         let next = Address { segment, born, offset: 0 };
         let stays = |id| ctx.map.servers.get(&id).is_some_and(Server::is_usable);
         let reader = LogReader::new(&ctx.map, next, |id| (!stays(id), ctx.pool.rank(id)));

@@ -25,6 +25,8 @@ use crate::pace::Every;
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);
 const DELIVERY_BYTES: usize = 16 << 20;
+/// A map that has not changed for this long may be unable to, and so to list new segments.
+const QUIET: Duration = Duration::from_secs(1);
 
 /// Why a ledger that is in the map cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -102,6 +104,8 @@ pub struct Follower {
     life: Incarnation,
     /// The version of the map that `sources` follow.
     version: MapVersion,
+    version_came: Moment,
+    probing: Every,
     delivering: Every,
     proposing: Every,
     settling: Every,
@@ -134,6 +138,8 @@ impl Follower {
             delivering,
             proposing,
             settling: Every::default(),
+            version_came: Moment::default(),
+            probing: Every::default(),
         }
     }
 
@@ -214,7 +220,11 @@ impl Follower {
 
     fn follow(&mut self, ctx: &mut Context, since: MapVersion) -> Result<(), Gap> {
         if std::mem::replace(&mut self.version, ctx.map.version) != ctx.map.version {
+            self.version_came = ctx.now;
             self.follow_map(ctx, since)?;
+        }
+        if self.version_came + QUIET <= ctx.now && self.probing.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::Probe(self.position.id, self.version)));
         }
         let is_new_life = std::mem::replace(&mut self.life, ctx.me) != ctx.me;
         for (writer, source) in &mut self.sources {
@@ -294,8 +304,11 @@ impl Follower {
         next.retain(|writer, _| may_come(writer));
         self.lossy.retain(may_come);
         if ctx.holds_lease() {
-            self.complete =
-                self.sources.values().map(Source::taken_until).fold(ctx.now, Moment::min);
+            self.complete = self
+                .sources
+                .values()
+                .map(Source::taken_until)
+                .fold(ctx.now.min(self.version_came + QUIET), Moment::min);
         }
         self.deliver(ctx, hole.map(Beginning::After), pages);
     }

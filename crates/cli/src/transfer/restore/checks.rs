@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
-use crate::transfer::PATIENCE;
 use crate::transfer::summary::plural;
+use crate::transfer::{PATIENCE, PAUSE};
 
 const LOOK: Duration = Duration::from_millis(100);
 /// A ledger that has just been started joins within this time.
@@ -30,20 +30,20 @@ pub struct Checks<'a> {
 impl Checks<'_> {
     /// The map, once it is at least this new.
     pub fn map(&self, least: MapVersion) -> Result<Map> {
-        self.map_where(|map| map.version >= least)
+        self.await_version(least, |map| map.version)?;
+        self.store.with_map(Map::clone).context("this command's node does not answer")
     }
 
-    pub fn map_where(&self, holds: impl Fn(&Map) -> bool) -> Result<Map> {
+    pub fn await_version(&self, least: MapVersion, of: fn(&Map) -> MapVersion) -> Result<()> {
         let began = Instant::now();
-        loop {
-            match self.store.with_map(Map::clone).filter(&holds) {
-                None if began.elapsed() < PATIENCE => thread::sleep(LOOK / 10),
-                map => {
-                    return map
-                        .context("the cluster's map does not move on; see `hotshard status`");
-                }
-            }
+        while self.store.with_map(of) < Some(least) {
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "the cluster's map does not move on; see `hotshard status`"
+            );
+            thread::sleep(PAUSE);
         }
+        Ok(())
     }
 
     /// The guard that the keys get during this restore, or `None` if it has nothing to do.

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hotshard_client::{Condition, Expiry, Fields, Kind, REMEMBER_IDS_FOR, Write};
+use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Ids, Last, Present, Saved, Value};
 use hotshard_map::{Guard, RestoreStep, Run};
 use serde::Serialize;
@@ -118,12 +119,14 @@ fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Re
     );
     let map = checks.map(outset.take(step)?)?;
     ensure!(map.feed.restores.run(run).is_some_and(|it| it.has_ended == ends), OVERTAKEN);
-    checks.map_where(|now| now.globals.settled >= map.globals.awaited).map(drop)
+    checks.await_version(map.globals.awaited, |map| map.globals.settled)
 }
 
 fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
-    let (saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run));
+    let restores = checks.map(MapVersion(1))?.feed.restores;
+    ensure!(restores.run(run).is_some(), OVERTAKEN);
+    let (saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };

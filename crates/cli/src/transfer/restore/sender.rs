@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use hotshard_client::{Done, Error, Job, Pipeline, REQUEST_LIMIT, Store, Write};
 use hotshard_format::write::Restoring;
 use hotshard_ledger::Ids;
+use hotshard_map::Restores;
 use rustc_hash::FxHashMap;
 
 use super::Summary;
@@ -61,6 +62,7 @@ impl Key {
 pub struct Sender {
     pipeline: Pipeline,
     run: u64,
+    restores: Restores,
     open: FxHashMap<u64, Key>,
     last_token: u64,
     bytes: usize,
@@ -68,12 +70,16 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(store: &Store, run: u64) -> Self {
+    pub fn new(store: &Store, run: u64, restores: Restores) -> Self {
         let (open, last_token, bytes, summary) = Default::default();
-        Self { pipeline: pipeline(store), run, open, last_token, bytes, summary }
+        Self { pipeline: pipeline(store), run, restores, open, last_token, bytes, summary }
     }
 
     pub fn add(&mut self, key: &[u8], ids: Ids, last: Option<Write>) -> Result<()> {
+        // Another ledger that has only some of these keys may have been restored first.
+        if self.restores.guard(key).is_none() {
+            return Ok(());
+        }
         let mut key = Key { key: key.into(), ids, last, steps: Vec::new(), failing_since: None };
         if key.go_on(self.run) || key.ids.lack_some {
             self.send(key);

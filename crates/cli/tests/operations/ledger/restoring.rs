@@ -1,5 +1,7 @@
 //! What `restore` stores, keeps and refuses.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use hotshard_client::REQUEST_LIMIT;
@@ -8,16 +10,20 @@ use hotshard_cluster::{Role, Spec, http_get};
 use super::{ask, is_refused_as_lost, tail, with_ledger};
 use crate::support::{Local, Running, eventually, fails, succeeds};
 
+fn lag(local: &Local) -> Option<f64> {
+    let (_, text) = http_get(local.cluster.process(Role::Ledger, 0).metrics?, "/metrics").ok()?;
+    text.lines().find_map(|it| it.strip_prefix("hotshard_ledger_lag_seconds "))?.parse().ok()
+}
+
 /// Waits until the ledger has all that was written so far.
 pub fn settle(local: &Local) {
     let (metrics, began) =
         (local.cluster.process(Role::Ledger, 0).metrics.unwrap(), Instant::now());
     eventually("the ledger has caught up", || {
         let waited = began.elapsed().saturating_sub(REQUEST_LIMIT).as_secs_f64();
-        let text = http_get(metrics, "/metrics").unwrap_or_default().1;
-        let lag = text.lines().find_map(|it| it.strip_prefix("hotshard_ledger_lag_seconds "));
-        lag.is_some_and(|lag| lag.parse::<f64>().unwrap() < waited)
-            && text.contains("hotshard_ledger_scanning 0")
+        lag(local).is_some_and(|lag| lag < waited)
+            && http_get(metrics, "/metrics")
+                .is_ok_and(|it| it.1.contains("hotshard_ledger_scanning 0"))
             && matches!(http_get(metrics, "/ready"), Ok((200, _)))
     });
 }
@@ -51,7 +57,7 @@ fn new_cluster_after(lines: &[&str]) -> Local {
     let Local { cluster, dir } = old;
     drop(cluster);
     let new = Local::start();
-    std::fs::rename(dir.path().join("ledger-0"), new.path("old")).unwrap();
+    fs::rename(dir.path().join("ledger-0"), new.path("old")).unwrap();
     new
 }
 
@@ -176,4 +182,31 @@ fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
     let ops = Vec::from_iter(tail(&local, "ledger-0", 1).into_iter().map(|it| it["op"].clone()));
     assert_eq!(ops[0], "gap");
     assert!(ops.iter().filter(|op| *op != "gap").eq(["set", "delete"].iter()), "{ops:?}");
+}
+
+#[test]
+fn a_folder_that_was_there_before_is_closed_to_other_users() {
+    let local = Local::with(|spec| {
+        spec.ledger = vec!["budget:".into()];
+        fs::create_dir(spec.dir.join("ledger-0")).unwrap();
+        fs::set_permissions(spec.dir.join("ledger-0"), Permissions::from_mode(0o755)).unwrap();
+    });
+    write(&local, &["SET budget:0 9"]);
+    settle(&local);
+    assert_eq!(fs::metadata(local.path("ledger-0")).unwrap().permissions().mode() & 0o777, 0o750);
+}
+
+#[test]
+fn the_lag_outlasts_a_restart() {
+    let mut local = with_ledger();
+    write(&local, &["SET budget:0 9"]);
+    tail(&local, "ledger-0", 1);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let killed = Instant::now();
+    (0..3).for_each(|nth| local.cluster.kill(Role::Coordinator, nth).unwrap());
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    eventually("the ledger has metrics", || {
+        let away = killed.elapsed().as_secs_f64();
+        lag(&local).inspect(|lag| assert!(*lag >= away, "{lag} after {away} s")).is_some()
+    });
 }

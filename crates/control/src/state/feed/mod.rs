@@ -6,7 +6,7 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, SegmentState, Space, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, SegmentState, Space, Topic,
 };
 
 use super::State;
@@ -39,6 +39,13 @@ impl State {
                     if feed.items.contains_key(&topic) && feed.aged.get(&topic) < Some(&progress) {
                         self.change(Change::Feed(FeedChange::Aged(topic, progress)));
                     }
+                }
+            }
+            FeedProposal::Probe(id, version) => {
+                if let Some(row) =
+                    self.map.feed.ledgers.get(&id).filter(|_| version == self.map.version)
+                {
+                    self.change(Change::Feed(FeedChange::Ledger(id, Some(row.clone()))));
                 }
             }
             FeedProposal::Settle(version) => {
@@ -142,6 +149,7 @@ impl State {
             && self.map.feed.retained.contains_key(&id)
         {
             self.free_segment(id);
+            self.set_mark(Mark::Flawed(id), false);
             self.change(Change::Feed(FeedChange::Retained(id, None)));
         }
         self.change(Change::Feed(FeedChange::Item(topic, item)));
@@ -190,6 +198,7 @@ impl State {
                 self.note_kept(self.map.feed.ledgers[&id].prefixes.clone());
                 self.drop_ledger(id);
             }
+            self.drop_useless_twins();
         }
     }
 

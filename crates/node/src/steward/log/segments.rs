@@ -159,13 +159,22 @@ impl Segments {
                         && open.replicas.iter().all(|replica| usable(replica.server))
                 });
                 let rank = |open: &Open| {
-                    (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
+                    // A ledger that is away holds all of a segment that has a page.
+                    let is_for_feed = open.stream == Some(Stream::Feed);
+                    (
+                        open.stream != Some(stream),
+                        open.stream.is_some(),
+                        open.is_for_missed(),
+                        is_for_feed,
+                    )
                 };
                 fit.min_by_key(|(_, open)| rank(open)).map(|(at, _)| at)
             };
             let at = first(&|server| ctx.pool.is_prompt(server))
                 .or_else(|| first(&|server| ctx.pool.is_healthy(server)))
                 .or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
+            let takes_over = stream == Stream::Feed
+                && !self.open.iter().any(|it| it.stream == Some(stream) && it.takes_appends());
             let open = &mut self.open[at];
             let address = open.next;
             if length as usize <= open.room(ctx) {
@@ -175,7 +184,7 @@ impl Segments {
                     self.stale |= !open.is_for_missed();
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
                 }
-                open.stream.get_or_insert(stream);
+                open.stream = open.stream.filter(|_| !takes_over).or(Some(stream));
                 self.stale |= self.packed.is_some() || open.room(ctx) <= notice;
                 self.appending.count(length.into(), ctx.now);
                 return Some((address, open.replicas.clone()));

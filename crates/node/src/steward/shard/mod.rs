@@ -214,7 +214,10 @@ impl ShardState {
     /// Takes what is not in memory for empty, if the tables of this epoch are lost. Lost slots are deleted.
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
         self.loading.forfeit |= self.epoch == epoch && self.has_no_source(ctx);
-        self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
+        // This order can overtake the map that has the acceptance.
+        self.renewal.forfeits |= self.epoch == epoch
+            && ctx.map.feed.is_guarded()
+            && ctx.map.is_marked(Mark::LostSlots(self.id));
     }
 
     /// Whether keys that were only cached have yet to get their slots in forfeit tables.

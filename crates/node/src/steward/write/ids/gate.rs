@@ -178,7 +178,9 @@ impl<'a> Gate<'a> {
         } else if let Some(chunks) = self.unloaded.clone()
             && self.search.as_ref().is_none_or(|search| search.is_over())
         {
-            self.search.insert(Box::new(Search::new(chunks, sought, ctx.now))).go_on(ask);
+            self.search
+                .insert(Box::new(Search::new(chunks, sought, (ctx.now, forgetting_time(ctx)))))
+                .go_on(ask);
         }
     }
 
@@ -208,6 +210,7 @@ impl<'a> Gate<'a> {
             let restored = era.filter(|_| self.has_ids_back(ctx));
             let history = self.history.insert(Box::new(History::new(chunks)));
             history.restored = restored;
+            history.expire(forgetting_time(ctx));
             history.giver = ids.moved.giver_of(ctx, (shard, key), chunks.numbers());
             history.load(|number| ids.ask(shard, key, number, seed));
         }
@@ -372,6 +375,42 @@ mod tests {
         let part = (NonZeroU32::MIN, NonZeroU32::MIN);
         ctx.map.feed.restored.push(Selection { prefixes: vec![Vec::new()], part });
         ["new", "old"].map(|name| applies(&ctx, name, Some(&[])))
+    }
+
+    #[test]
+    fn an_id_whose_time_has_come_is_new_although_a_later_chunk_has_its_last_entry() {
+        for memory in [0, 1 << 20] {
+            let mut ctx = Context::new(Config::for_tests());
+            ctx.map.settings.segment_bytes = 4 << 20;
+            let (mut recent, mut histories, mut ids): (Recent, Histories, Ids) = Default::default();
+            ids.set_limit(memory, 0);
+            let (shard, id) = (ShardId(0), WriteId::new("old").unwrap());
+            let last = [Seen::new(
+                id.digest(),
+                IdUse::LaterField,
+                &Ok(Outcome::default()),
+                remember_until(&ctx),
+            )];
+            ctx.map.ageing.uptime.0 += 1000;
+            recent.set_chunks(Chunks::new(1..2, 1, remember_until(&ctx)));
+            let spend = Write::SpendFieldsOnce { amounts: vec![(vec![1], 1), (vec![2], 1)], id };
+            loop {
+                let parts = (&mut histories, &mut ids);
+                let (mut gate, _) =
+                    Gate::open(&ctx, (shard, b"k"), &mut recent, parts, BatchNumber(0));
+                if let Passage::Apply = gate.pass(&ctx, &spend, &mut recent, &mut ids) {
+                    break;
+                }
+                gate.look_ahead(&ctx, [&spend].into_iter(), &mut ids);
+                gate.close(&ctx, &recent, false, (&mut histories, &mut ids));
+                let (chore, done) = (
+                    ids.chores.pop().unwrap().1,
+                    Done::Read { seen: Some(&last), after_loss: false },
+                );
+                histories.finish(shard, &chore, done, &mut ids, 0);
+            }
+            assert_eq!(recent.find(id.digest()), None);
+        }
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub struct History {
     chunks: VecDeque<Chunk>,
     ids: u32,
     until: Until,
+    /// As it was at the last update.
+    horizon: Horizon,
     filter: Filter,
     pub giver: Option<Box<Giver>>,
     /// The chunks that are not in the filter and have not been asked for, and how many are not in it.
@@ -94,6 +96,7 @@ impl History {
             chunks: vec![UNREAD; unread].into(),
             ids: 0,
             until: chunks.until(),
+            horizon: Horizon::default(),
             filter: Filter::new(chunks.ids() as usize),
             giver: None,
             unasked: numbers,
@@ -158,7 +161,8 @@ impl History {
 
     /// Forgets the chunks whose time has come.
     #[inline]
-    fn expire(&mut self, horizon: Horizon) {
+    pub fn expire(&mut self, horizon: Horizon) {
+        self.horizon = horizon;
         while let Some(chunk) = self.chunks.pop_front_if(|first| first.until.has_come(horizon)) {
             (self.first, self.ids) = (self.first + 1, self.ids - chunk.ids);
         }
@@ -246,6 +250,8 @@ impl History {
         };
         for number in own.into_iter().flatten().chain(told) {
             match self.found.get(&(id, number)) {
+                // The other entries of its write may have gone with an earlier chunk.
+                Some(Some(seen)) if seen.until().has_come(self.horizon) => continue,
                 Some(Some(seen)) => return Verdict::Seen(*seen),
                 Some(None) => {
                     if matches!(verdict, Verdict::New) && self.gone.contains(&number) {

@@ -31,6 +31,10 @@ pub struct Recent {
     table: FxHashMap<IdDigest, Seen>,
 }
 
+fn stand_in(ctx: &Context) -> u64 {
+    ctx.map.last_forfeit.0.wrapping_mul(STAND_IN)
+}
+
 impl Recent {
     /// The ids of a record, less those that may be forgotten by now.
     #[inline]
@@ -61,8 +65,13 @@ impl Recent {
     /// The same, while more ids are to come. It names a chunk that was never written, so the key can hold
     /// ids, but calls none new until the restore has ended.
     pub fn regain_some(&mut self, ctx: &Context) {
-        let unused = ctx.map.last_forfeit.0.wrapping_mul(STAND_IN);
+        let unused = stand_in(ctx);
         self.set_chunks(Chunks::new(unused..unused + 1, 0, self.chunks().until()));
+    }
+
+    /// Whether the key has lost its ids, and has not been given all of them back at once.
+    pub fn await_restore(&self, ctx: &Context) -> bool {
+        self.chunks().are_lost() || self.chunks().numbers().contains(&stand_in(ctx))
     }
 
     /// Gives an id its first reply, and says whether that was news. A new cluster that knew of no ledger may

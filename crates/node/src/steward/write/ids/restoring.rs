@@ -60,7 +60,7 @@ fn restore<'a>(
         *value = Write::Describe;
     }
     let stores = steps.last().is_some_and(is_value);
-    let has_own_ids = !takes_value && guard == Guard::Lost && !state.ids.chunks().are_lost();
+    let has_own_ids = !takes_value && guard == Guard::Lost && !state.ids.await_restore(ctx);
     let lacks_ids = head.lacks_ids && !has_own_ids;
     if lacks_ids {
         steps.retain(|step| !matches!(step, Write::Remember(_)));

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use hotshard_format::seen::Seen;
+use hotshard_format::seen::{Horizon, Seen};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,6 +23,7 @@ pub struct Search {
     reading: FxHashSet<u64>,
     sought: FxHashMap<IdDigest, Option<Seen>>,
     missing: usize,
+    horizon: Horizon,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
     pub gaps: Gaps,
@@ -30,7 +31,11 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(chunks: Range<u64>, ids: impl Iterator<Item = IdDigest>, now: Moment) -> Self {
+    pub fn new(
+        chunks: Range<u64>,
+        ids: impl Iterator<Item = IdDigest>,
+        (now, horizon): (Moment, Horizon),
+    ) -> Self {
         let sought: FxHashMap<_, _> = ids.map(|id| (id, None)).collect();
         Self {
             end: chunks.end,
@@ -38,6 +43,7 @@ impl Search {
             reading: FxHashSet::default(),
             missing: sought.len(),
             sought,
+            horizon,
             lost: false,
             gaps: Gaps::default(),
             used: now,
@@ -78,7 +84,7 @@ impl Search {
         let before = self.missing;
         self.reading.remove(&number);
         self.lost |= ids.is_none();
-        for seen in ids.unwrap_or_default() {
+        for seen in ids.unwrap_or_default().iter().filter(|it| !it.until().has_come(self.horizon)) {
             if let Some(found @ None) = self.sought.get_mut(&seen.id()) {
                 (*found, self.missing) = (Some(*seen), self.missing - 1);
             }
