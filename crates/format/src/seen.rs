@@ -162,7 +162,7 @@ impl Seen {
     pub fn reply_to(&self, used: IdUse) -> Result<Outcome, Error> {
         let (first, ending) =
             (self.use_and_ending >> ENDING_BITS, self.use_and_ending % (1 << ENDING_BITS));
-        let is_repeat = first == used as u8 || first == 0 && used.was_stored_as_zero();
+        let is_repeat = first == used as u8 || first == 0 && self.may_have_been(used);
         if !is_repeat && upheld(Rule::IdHasOneUse) {
             return Err(Error::IdReused);
         }
@@ -171,6 +171,17 @@ impl Seen {
         }
         let (applied, existed) = (ending & APPLIED != 0, ending & EXISTED != 0);
         Ok(Outcome { applied, existed, number: self.number.get(), ..Outcome::default() })
+    }
+
+    /// For an entry that was stored without its use. Only some endings tell a spend from an increment.
+    fn may_have_been(&self, used: IdUse) -> bool {
+        let is_spend = used == IdUse::Spend;
+        used.was_stored_as_zero()
+            && match self.use_and_ending {
+                0 | EXISTED => is_spend,
+                APPLIED => !is_spend,
+                _ => !is_spend || self.number.get() >= 0,
+            }
     }
 
     /// The ids in a chunk's value, or in what follows a record's [`Chunks`].
@@ -317,6 +328,30 @@ mod tests {
             let replies = USES.map(|it| Seen::all_in(&stored)[0].reply_to(it));
             assert_eq!(replies, USES.map(|_| result.clone()));
         }
+    }
+
+    fn without_use(number: i64, ending: u8) -> Seen {
+        Seen { id: [7; 16], number: number.into(), until: 0.into(), use_and_ending: ending }
+    }
+
+    #[test]
+    fn such_an_id_refuses_a_write_that_cannot_have_ended_so() {
+        let cases = [
+            (30, EXISTED, IdUse::Add),
+            (30, APPLIED, IdUse::Spend),
+            (-1, APPLIED + EXISTED, IdUse::Spend),
+        ];
+        for (number, ending, used) in cases {
+            assert_eq!(without_use(number, ending).reply_to(used), Err(Error::IdReused));
+        }
+    }
+
+    /// A known issue. An increment from 0 to 500 left these very bytes, and its repeat must get its reply.
+    #[test]
+    #[should_panic(expected = "the refund is swallowed")]
+    fn a_refund_with_the_id_of_an_earlier_releases_spend_is_refused() {
+        let spend = without_use(500, APPLIED + EXISTED);
+        assert_eq!(spend.reply_to(IdUse::Add), Err(Error::IdReused), "the refund is swallowed");
     }
 
     #[test]

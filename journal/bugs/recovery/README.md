@@ -14,3 +14,11 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [recovery-needed-room](recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
 | [second-loss-after-restore](second-loss-after-restore.md) | 2027-01-07 | A second loss soon after a restore restored nothing. |
 | [late-stewards-slow-a-failover](late-stewards-slow-a-failover.md) | 2027-01-09 | A paused node's open connections kept freed memory from puts for 2 s. |
+| [restore-undoes-deletes](restore-undoes-deletes.md) | 2027-01-09 | `restore` undid deletes, expiries and spends. |
+| [lost-page-drops-the-outage](lost-page-drops-the-outage.md) | 2027-01-09 | One lost page cost the feed a whole outage. |
+| [restore-lacks-ids](restore-lacks-ids.md) | 2027-01-09 | `restore` vouched for ids that it did not have. |
+| [new-cluster-makes-keys-anew](new-cluster-makes-keys-anew.md) | 2027-01-09 | A new cluster made a ledger's keys from nothing. |
+| [restore-stores-stale-values](restore-stores-stale-values.md) | 2027-01-09 | `restore` stored old balances as if they were current. |
+| [absent-ledger-gets-early-gap](absent-ledger-gets-early-gap.md) | 2027-01-09 | An absent ledger got a gap although the pool had room. |
+| [ledger-trouble-is-unseen](ledger-trouble-is-unseen.md) | 2027-01-09 | A ledger's lag, stops and gaps went unseen, and its folder was open. |
+| [false-id-reused](false-id-reused.md) | 2027-01-09 | A forgotten `HS.HSPEND` was taken for another kind of command. |

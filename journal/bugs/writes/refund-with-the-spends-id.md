@@ -61,3 +61,9 @@ The fault runner reuses one id in seven after each answer. Tests on real process
 We first gave the new traffic to every scripted scenario of the simulator. That shifted their traces, and seed 0 of `the_lead_stays_with_the_coordinator_whose_group_reaches_all_data` then met the open bug that
 `those_cuts_always_settle_in_time` counts on the same script: a server goes down again too late. It has nothing to do with ids, and it is still open. Scripts about other things now keep the traffic that they had,
 and the random plans and the scripts about ids have the reuse.
+
+## Ids of earlier releases, 2027-01-09
+
+No fix can keep both promises. On 0.3.0, `SET k 1000` with `HS.SPEND k 500 a` leaves the same bytes as `SET k 0` with `HS.INCRBY k 500 a`. After the upgrade, `HS.INCRBY k 500 a` must be refused in the first case and answer 500 in the second.
+
+Some endings do tell the kinds apart: only a spend is refused, and only an increment makes a key or applies with a negative result. Those ids now refuse the other kind. For the rest, `a_refund_with_the_id_of_an_earlier_releases_spend_is_refused` in `crates/format/src/seen.rs` is expected to fail.

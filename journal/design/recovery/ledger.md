@@ -79,6 +79,7 @@ Nothing tells a value from an old dump from a newer live one. A flag on loaded r
 | Refuse for the minute in which ids are refused. | An operator may take longer. |
 | **The map lists the ledgers' prefixes until they are restored.** | Chosen. The steward tries each write, and takes back one that makes or removes such a key, unless it is a plain `SET`. |
 
+Deletes have since [come to leave tombstones](../../bugs/recovery/restore-undoes-deletes.md) instead.
 Trying the write needs no list of commands, so a new one cannot be forgotten. The price is a flag for the operator whose ledger is gone. Reads still find a lost key absent, since that is what accepting means.
 
 ### A value that outlived its ids
@@ -126,6 +127,6 @@ The rest ran on three cores that other work shared.
 
 - The design said that a ledger must have the map of a page's version before it takes the page. The code forgot it. Seed 88 of the random plans took an heir's spend ahead of its giver's, since the border had not arrived.
 - Following a live segment with the recovery's reader would have read 256 KiB from each replica whenever an append had reached only one. The ledger asks both footers and reads up to the lower end instead.
-- An absence in which two servers were lost, one after the other, gave a gap in 3 of 40 runs, because retained segments are not repaired. That limit stays, and the manual states it.
+- An absence in which two servers were lost, one after the other, gave a gap in 3 of 40 runs, because retained segments are not repaired. They [now are](../../bugs/recovery/absent-ledger-gets-early-gap.md).
 - A backlog of a million spends took 11.4, 10.7 and 7.9 s, with the ledger idle. One bound of 2 MiB covered all of a steward's waiting pages, so pages from later segments filled it, and each sync got a single batch.
   With a bound for each segment it takes 0.85, 0.80 and 1.06 s from the start of the process, on three shared cores. No test had looked at the pace.

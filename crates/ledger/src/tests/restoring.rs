@@ -76,3 +76,31 @@ fn a_folder_is_stale_from_a_long_gap_until_its_scan_has_ended() {
     need.meet(present(CLUSTER, 0), &selection(), &mut folder.values).unwrap();
     assert_eq!(readiness(), Readiness::Current);
 }
+
+/// Release 0.4.0 wrote it for `SET budget:1 1000` and `HS.SPEND budget:1 300 bid`, after its first scan.
+#[test]
+fn a_folder_of_format_1_is_read_whole_and_can_be_added_to() {
+    let dir = TempDir::new().unwrap();
+    let (path, fixture) =
+        (dir.path(), Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/folder-1"));
+    for name in ["feed.db", "values.db", "synced"] {
+        fs::copy(fixture.join(name), path.join(name)).unwrap();
+    }
+    let check = |left, ids, count| {
+        assert_eq!(saved(path, present(8, 0)).unwrap(), expected([("budget:1", Some(left), ids)]));
+        assert_eq!(ids_of(path, b"budget:1"), (ids, false));
+        assert_eq!(
+            Readiness::of(path, &Map::default(), MapVersion(0)).unwrap(),
+            Readiness::Current
+        );
+        let lines = lines(path, None).unwrap();
+        assert_eq!((lines.len(), &lines[2]["id"]), (count, &json!("bid")));
+    };
+    check("700", 1, 3);
+    let mut writer = Writer::open(path, &Saved::open(path).unwrap().selection).unwrap();
+    let kept = Some(writer.head.standing.keep(Some(Duration::ZERO), false));
+    writer.commit(Block { kept, ..spend(1, b"budget:1", Some(699)) }, ALL, 0).unwrap();
+    let reader = Reader::open(path).unwrap();
+    Values::create(path, &reader).unwrap().fold(&reader).unwrap();
+    check("699", 2, 4);
+}

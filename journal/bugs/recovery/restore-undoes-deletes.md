@@ -1,0 +1,31 @@
+# `restore` undid deletes, expiries and spends
+
+Date: 2027-01-09
+
+Found by an independent test of the ledger.
+
+## How it showed
+
+A key that was deleted while `restore` ran came back, even if it had never been lost. So did one that was deleted between two runs. A paused `restore --replace` could store a value twice, over a spend.
+
+## The cause
+
+`restore` read the ledger once, and then stored each value if its key was absent. It sent a write again after `UNKNOWN`. Absence does not say whether a key was lost or deleted.
+
+## The fix
+
+The steward decides. While the map guards a prefix, whatever removes a value leaves a marked tombstone, and a restore stores a value only where there is neither. Each write names its run, and only the run that the map has is served.
+`--replace` closes the keys to all other writes until it ends, so storing twice is the same as storing once. It also scans for live keys that the ledger has forgotten, which an old dump had brought back.
+
+## The test
+
+`deletes_and_expiries_after_the_loss_stand_although_the_ledger_has_not_seen_them` in `crates/cli/tests/operations/ledger/restoring.rs`. `traffic.rs` beside it checks every reply through two losses, while `accept-loss`, `restore` and `load` are paused and killed. Its clients rest before each loss, so it does not cover the last second.
+
+## The cost
+
+A tombstone for each key that is deleted or expires under the guard, written again about once a minute. Keys take no writes during `--replace`, which also scans the cluster.
+
+## What was not enough
+
+Commit 74cf025f refused all deletes until the restore had ended. That kept erasures waiting, and an expiry cannot be refused.
+An id for each write of `--replace` was dropped on paper: a pause or a second run can outlast any id.
