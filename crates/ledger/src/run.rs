@@ -237,18 +237,20 @@ impl Parts<'_> {
                 restores.guard_of_any(self.selection) >= Some(Guard::Foreign),
             );
         }
-        if position.number != head.position.number && complete != Moment::default() {
-            let now = clock::now();
+        let now = clock::now();
+        if head.standing.complete.0 == 0 {
+            head.standing.complete = now.wall;
+        } else if position.number != head.position.number && complete != Moment::default() {
             head.standing.complete.0 =
                 now.wall.0.saturating_sub((now.moment - complete).as_millis() as u64);
         }
         (head.position, head.scans) = (position, head.scans.max(scans));
         let guarded = Some(restores.guarded).filter(|it| follows && *it <= settled);
         timing.advance(&mut head.standing, guarded, complete);
-        let now = Until::after(delivery.uptime, Duration::ZERO).as_expiry();
-        let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(now.0)));
+        let least = Until::after(delivery.uptime, Duration::ZERO).as_expiry();
+        let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(least.0)));
         let kept = Some(head.standing.keep(left, follows_gap));
-        let block = Block { cluster, time: clock::now().wall, follows_gap, pages, kept };
+        let block = Block { cluster, time: now.wall, follows_gap, pages, kept };
         writer.commit(block, self.retention, folded)?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);

@@ -115,11 +115,11 @@ fn a_backlog_is_taken_in_few_deliveries() {
 
 #[test]
 fn what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers() {
-    assert_passes(3, |seed| {
+    assert_passes(9, |seed| {
         let mut plan = away_while_cleaning(seed);
         plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(12_000))])];
         let lose = |(nth, time)| at(time, server(nth), &[(0, server(nth), crash(100))]);
-        plan.scenes.extend([(0, 2500), (1, 9000)].map(lose));
+        plan.scenes.extend([(seed as usize % 3, 2500), ((seed as usize + 1) % 3, 9000)].map(lose));
         plan
     });
 }
@@ -128,8 +128,8 @@ fn what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers() {
 fn other_keys_take_none_of_the_room_that_is_kept_for_a_ledger() {
     assert_passes(2, |seed| {
         let mut plan = away_while_cleaning(seed);
-        (plan.load.span, plan.load.most_value_bytes) = (6000 * MILLI, SEGMENT / 16);
-        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(5900))])];
+        plan.load.span = 20_000 * MILLI;
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(19_900))])];
         plan
     });
 }

@@ -65,6 +65,8 @@ enum Phase {
     Whole,
     /// A lost key may read as absent.
     Unrestored,
+    /// The same, while `restore` is paused.
+    Restoring,
     Over,
 }
 
@@ -79,7 +81,8 @@ struct Key {
 impl Key {
     /// Says whether there was an answer.
     fn send(&mut self, redis: &mut Connection, action: Action, phase: Phase) -> bool {
-        let name = &self.name;
+        let (name, may_be_lost) =
+            (&self.name, matches!(phase, Phase::Unrestored | Phase::Restoring));
         let line = match action {
             Action::Get => format!("GET {name}"),
             Action::Set(value) => format!("SET {name} {value}"),
@@ -96,17 +99,14 @@ impl Key {
                     (action, reply),
                     (Action::Get, Value::Nil) | (Action::Delete, Value::Int(0))
                 );
-                after.retain_mut(|it| {
-                    it.apply(action) == *reply || seems_absent && phase == Phase::Unrestored
-                });
+                after.retain_mut(|it| it.apply(action) == *reply || seems_absent && may_be_lost);
             }
             Err(Some("UNKNOWN")) => {
                 after.iter_mut().for_each(|it| drop(it.apply(action)));
                 after.extend(self.states.clone());
             }
             Err(Some("TRYAGAIN")) => {}
-            Err(Some("DATALOSS"))
-                if phase == Phase::Unrestored || matches!(action, Action::Spend(_)) => {}
+            Err(Some("DATALOSS")) if may_be_lost || matches!(action, Action::Spend(_)) => {}
             Err(_) => after.clear(),
         }
         assert!(!after.is_empty(), "{:#?}\nbut the key had one of {:?}", self.record, self.states);
@@ -116,9 +116,10 @@ impl Key {
         result.is_ok()
     }
 
-    fn choose(&mut self, rng: &mut Rng) -> Action {
+    fn choose(&mut self, rng: &mut Rng, phase: Phase) -> Action {
         // Most keys are seldom replaced, so that a restore has to bring them back.
-        match rng.u32(..if self.name.ends_with(['0', '1', '2']) { 12 } else { 300 }) {
+        let seldom = if phase == Phase::Restoring { 40 } else { 600 };
+        match rng.u32(..if self.name.ends_with(['0', '1']) { 12 } else { seldom }) {
             0 => Action::Delete,
             1 | 2 => Action::Set(rng.i64(1..1_000_000)),
             nth if nth % 4 == 0 => Action::Get,
@@ -148,7 +149,7 @@ fn client(nth: u64, node: SocketAddr, phase: &RwLock<Phase>) -> usize {
             redis = connect(node);
         }
         let key = &mut keys[rng.usize(..KEYS_EACH as usize)];
-        let action = key.choose(&mut rng);
+        let action = key.choose(&mut rng, *phase);
         key.send(&mut redis, action, *phase);
     }
     keys.retain_mut(|key| {
@@ -163,30 +164,47 @@ fn names() -> impl Iterator<Item = String> {
     (0..CLIENTS * KEYS_EACH).map(|nth| format!("budget:{nth}"))
 }
 
-/// One run is killed and another is paused, each once `is_under_way`. A third ends, and then the second goes on.
+/// One run is killed and another is paused, each once it `is_under_way`. A third follows them.
 fn run_with_faults(
     local: &Local,
     line: &str,
-    rng: &mut Rng,
     mut is_under_way: impl FnMut() -> bool,
+    while_paused: impl FnOnce(),
 ) {
     let mut runs = [Signal::KILL, Signal::STOP].map(|signal| {
         let mut run =
             Running::start(local.command(line).stdout(Stdio::null()).stderr(Stdio::null()));
         while run.0.try_wait().unwrap().is_none() {
-            let is_due = is_under_way();
-            thread::sleep(Duration::from_millis(if is_due { rng.u64(..100) } else { 2 }));
-            if is_due {
+            if is_under_way() {
                 kill_process(Pid::from_child(&run.0), signal).unwrap();
                 break;
             }
+            thread::sleep(Duration::from_millis(1));
         }
         run
     });
-    succeeds(&mut local.command(line));
+    while_paused();
     if runs[1].0.try_wait().unwrap().is_none() {
         runs[1].stop(Signal::CONT);
     }
+    succeeds(&mut local.command(line));
+}
+
+/// The first run has begun in the map, and the second has stored one of the keys that come before the clients'.
+fn restore_with_faults(local: &Local, phase: &RwLock<Phase>) {
+    let (store, mut has_begun) = (local.embed(), false);
+    let is_under_way = || match has_begun {
+        true => store.get("budget:!0").wait().is_ok_and(|value| value.is_some()),
+        false => {
+            has_begun = store.with_map(|map| !map.feed.restores.runs.is_empty()) == Some(true);
+            has_begun
+        }
+    };
+    run_with_faults(local, "restore ledger-0", is_under_way, || {
+        *phase.write().unwrap() = Phase::Restoring;
+        settle(local);
+    });
+    store.leave(crate::support::PATIENCE);
 }
 
 /// Ends the clients, however the test ends.
@@ -205,6 +223,8 @@ fn every_reply_is_right_through_two_losses_and_faults_in_the_commands_after_them
         spec.add_flags(Role::Node, ["--remember-ids=3600"]);
     });
     names().for_each(|name| super::ask(&mut local.redis(0), &format!("SET {name} 1000000")));
+    local.write_rows("idle.csv", "budget:!", 20_000, "1");
+    succeeds(&mut local.command("load idle.csv"));
     succeeds(&mut local.command("dump old.dump"));
     let (phase, mut rng) = (&RwLock::new(Phase::Whole), Rng::with_seed(SEED));
     let spending: usize = thread::scope(|scope| {
@@ -226,15 +246,15 @@ fn every_reply_is_right_through_two_losses_and_faults_in_the_commands_after_them
             if !is_total {
                 (0..2).for_each(|it| local.cluster.restart(Role::MemoryServer, it).unwrap());
             }
-            run_with_faults(&local, "accept-loss", &mut rng, || true);
-            let (store, mut last_run) = (local.embed(), None);
-            run_with_faults(&local, "restore ledger-0", &mut rng, || {
-                let run = store.with_map(|map| Some(map.feed.restores.runs.last()?.id)).flatten();
-                std::mem::replace(&mut last_run, run) != run
-            });
-            store.leave(crate::support::PATIENCE);
+            run_with_faults(&local, "accept-loss", || rng.u8(..50) == 0, || {});
+            restore_with_faults(&local, phase);
             *phase.write().unwrap() = Phase::Whole;
-            run_with_faults(&local, "load old.dump --if-absent --parallel 1", &mut rng, || true);
+            run_with_faults(
+                &local,
+                "load old.dump --if-absent --parallel 1",
+                || rng.u8(..100) == 0,
+                || {},
+            );
         }
         drop(ending);
         clients.into_iter().map(|it| it.join().unwrap()).sum()

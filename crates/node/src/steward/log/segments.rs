@@ -173,8 +173,7 @@ impl Segments {
             let at = first(&|server| ctx.pool.is_prompt(server))
                 .or_else(|| first(&|server| ctx.pool.is_healthy(server)))
                 .or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
-            let takes_over = stream == Stream::Feed
-                && !self.open.iter().any(|it| it.stream == Some(stream) && it.takes_appends());
+            let takes_over = stream == Stream::Feed && self.of_feed() < most_of_feed(&ctx.map);
             let open = &mut self.open[at];
             let address = open.next;
             if length as usize <= open.room(ctx) {
@@ -193,6 +192,10 @@ impl Segments {
             (open.closed, self.stale) = (true, true);
             self.filled.push_back(ctx.now);
         }
+    }
+
+    fn of_feed(&self) -> usize {
+        self.open.iter().filter(|it| it.stream == Some(Stream::Feed) && it.takes_appends()).count()
     }
 
     /// A segment with no more room than this will soon be full.
@@ -306,7 +309,7 @@ impl Segments {
 
     fn prepare_new(&mut self, ctx: &mut Context) {
         let taking = || self.open.iter().filter(|it| it.takes_appends());
-        let streams = LEAST_SPARES + usize::from(!ctx.map.feed.ledgers.is_empty());
+        let streams = LEAST_SPARES + self.of_feed().max(1).min(most_of_feed(&ctx.map));
         let has_spare = taking().count() >= streams || taking().any(|it| it.next.offset == 0);
         let open = self.open.iter_mut().filter(|open| !open.closed);
         let new = open.filter_map(|it| Some((it.next, &it.replicas, it.first_footers.as_mut()?)));
@@ -335,7 +338,7 @@ impl Segments {
         let extra = self.filled.len().min(most_extra);
         // In a packed pool, the room of the other spares is what lets writes go on.
         let is_lean = ctx.map.packed.is_some();
-        let for_feed = usize::from(!ctx.map.feed.ledgers.is_empty());
+        let for_feed = self.of_feed().max(1).min(most_of_feed(&ctx.map));
         let wanted =
             if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
         // So the next is asked for before the one is full.
@@ -399,6 +402,17 @@ impl Steward {
         }
         segments.stale = true;
     }
+}
+
+/// How many open segments the feed keeps for itself. While a ledger is away, each that it strays into is retained,
+/// so it needs enough to avoid any one server.
+fn most_of_feed(map: &Map) -> usize {
+    let needs = map
+        .feed
+        .ledgers
+        .values()
+        .map(|it| if map.members.contains_key(&it.node) { 1 } else { LEAST_SPARES });
+    needs.max().unwrap_or(0)
 }
 
 /// Whether a replica on this server counts as one of the two.

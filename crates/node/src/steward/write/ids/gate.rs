@@ -385,13 +385,13 @@ mod tests {
             let (mut recent, mut histories, mut ids): (Recent, Histories, Ids) = Default::default();
             ids.set_limit(memory, 0);
             let (shard, id) = (ShardId(0), WriteId::new("old").unwrap());
-            let last = [Seen::new(
-                id.digest(),
-                IdUse::LaterField,
-                &Ok(Outcome::default()),
-                remember_until(&ctx),
-            )];
+            let entry = |ctx: &Context, name| {
+                let id = WriteId::new(name).unwrap().digest();
+                Seen::new(id, IdUse::LaterField, &Ok(Outcome::default()), remember_until(ctx))
+            };
+            let old = entry(&ctx, "old");
             ctx.map.ageing.uptime.0 += 1000;
+            let last = [old, entry(&ctx, "young")];
             recent.set_chunks(Chunks::new(1..2, 1, remember_until(&ctx)));
             let spend = Write::SpendFieldsOnce { amounts: vec![(vec![1], 1), (vec![2], 1)], id };
             loop {
