@@ -117,7 +117,8 @@ pub fn a_running_pool_with_a_server_away_comes_through(release: Release) {
 pub fn a_stale_table_undoes_nothing(release: Release) {
     let mut local = release.cluster_with("pooled", |spec| {
         // The third server is too small for a table that would take the stale one's place.
-        (spec.shards, spec.expected_keys, spec.memory) = (1, Some(5_000_000), 256 << 20);
+        let keys = 5_000_000 / if release.pool_format() < FIRST_WITH_CHECKS { 1 } else { 3 };
+        (spec.shards, spec.expected_keys, spec.memory) = (1, Some(keys), 256 << 20);
         spec.setup(Role::MemoryServer, 2).flags.push("--memory=96MiB".into());
     });
     let mut stored = Stored::fill(&local, release);
