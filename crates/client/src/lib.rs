@@ -63,7 +63,7 @@ pub use hotshard_format::write::{IdDigest, Outline};
 pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 #[doc(hidden)]
-pub use hotshard_link::{Spin, clock::boot_nanos};
+pub use hotshard_link::{Spin, clock::boot_nanos, clock::moment};
 pub use hotshard_map::{BadRack, Counters, Rack};
 pub use hotshard_metrics::Endpoint;
 pub use hotshard_node::{
@@ -75,6 +75,6 @@ pub use pipeline::Pipeline;
 pub use store::Store;
 #[doc(hidden)]
 pub use {
-    hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit,
-    hotshard_node::Version,
+    hotshard_format::time::Moment, hotshard_format::write::most_returned, hotshard_node::Account,
+    hotshard_node::Credit, hotshard_node::Version,
 };

@@ -84,17 +84,14 @@ struct Term {
 impl Term {
     #[inline]
     fn within(within: Duration) -> Self {
-        let now = Moment(clock::boot_nanos());
+        let now = clock::moment();
         Self { now, within, in_doubt: crate::REQUEST_LIMIT, is_firm: false }
     }
 
     #[inline]
-    fn until(deadline: Instant, in_doubt: Instant) -> Self {
-        // In this order, time that passes between the two readings only shortens the job's life.
-        let now = Moment(clock::boot_nanos());
-        let within = deadline.saturating_duration_since(Instant::now());
-        let in_doubt = within + in_doubt.saturating_duration_since(deadline);
-        Self { now, within, in_doubt, is_firm: true }
+    fn until(deadline: Moment, in_doubt: Moment) -> Self {
+        let now = clock::moment();
+        Self { now, within: deadline - now, in_doubt: in_doubt.max(deadline) - now, is_firm: true }
     }
 }
 
@@ -164,6 +161,8 @@ impl Pipeline {
     /// steward fails ends with [`Error::Unknown`] unless it has the time for a recovery.
     #[inline]
     pub fn submit_by(&mut self, token: u64, job: Job, deadline: Instant) {
+        // In this order, time that passes between the two readings only shortens the job's life.
+        let deadline = clock::moment() + deadline.saturating_duration_since(Instant::now());
         self.submit_until(token, job, deadline, deadline);
     }
 
@@ -171,7 +170,7 @@ impl Pipeline {
     /// waits until `in_doubt` to learn what became of it.
     #[doc(hidden)]
     #[inline]
-    pub fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
+    pub fn submit_until(&mut self, token: u64, job: Job, deadline: Moment, in_doubt: Moment) {
         self.queue(token, job, Term::until(deadline, in_doubt));
     }
 
@@ -257,7 +256,7 @@ impl Pipeline {
     #[inline]
     fn collect(flights: &mut Flights, mailbox: &Mailbox, out: &mut Vec<(u64, Done)>) {
         // The clock is read first, so that a result which came before then always counts.
-        let now = (!flights.is_empty()).then(|| Moment(clock::boot_nanos()));
+        let now = (!flights.is_empty()).then(clock::moment);
         let deliveries = mailbox.take_deliveries();
         // A draft comes before its result, so in this order none is left for a later job with that token.
         mailbox.drafts.take().for_each(|(token, draft)| flights.keep(token, draft));
@@ -286,7 +285,7 @@ impl Pipeline {
         }
         self.alarm = None;
         self.flush();
-        let began = Moment(clock::boot_nanos());
+        let began = clock::moment();
         let mut now = began;
         loop {
             self.habits.come(now, || self.store.helm().threads());
@@ -297,7 +296,7 @@ impl Pipeline {
             }
             self.idle(left, ends_at_result);
             Self::collect(&mut self.flights, &self.mailbox, &mut self.answered);
-            now = Moment(clock::boot_nanos());
+            now = clock::moment();
             self.habits.leave(now);
             if now - began >= span || (ends_at_result || self.drove) && !self.answered.is_empty() {
                 return;
@@ -339,7 +338,7 @@ impl Pipeline {
         self.flush();
         self.drove = true;
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
-        let mut left = || self.flights.next_due().map(|due| due - Moment(clock::boot_nanos()));
+        let mut left = || self.flights.next_due().map(|due| due - clock::moment());
         let mut most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
         let wait = if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) };
         self.store.helm().drive(self.store.shared(), &self.mailbox, wait, wait.max(STANDBY));

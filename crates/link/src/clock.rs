@@ -11,11 +11,18 @@ pub fn boot_nanos() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
+/// The present on that clock.
+#[cfg(feature = "now")]
+#[inline]
+pub fn moment() -> Moment {
+    Moment(boot_nanos())
+}
+
 /// Reads both clocks.
 #[cfg(feature = "now")]
 #[inline]
 pub fn now() -> Now {
-    at(Moment(boot_nanos()))
+    at(moment())
 }
 
 /// Reads the wall clock, to go with a reading of [`boot_nanos`] that was just made.

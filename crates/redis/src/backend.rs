@@ -1,16 +1,16 @@
 //! All that the front end asks of the store. Tests put one here that fails and reorders at will.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hotshard_client::{Done, Job, Pipeline, Store, UnixMillis, boot_nanos};
+use hotshard_client::{Done, Job, Moment, Pipeline, Store, UnixMillis, boot_nanos};
 
 use crate::driving::Driving;
 
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
 pub trait Backend {
-    fn submit(&mut self, token: u64, job: Job, deadline: Instant);
+    fn submit(&mut self, token: u64, job: Job, deadline: Moment);
     /// The same for a write that may wait until `in_doubt` for a steward that has not answered.
-    fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, _in_doubt: Instant) {
+    fn submit_until(&mut self, token: u64, job: Job, deadline: Moment, _in_doubt: Moment) {
         self.submit(token, job, deadline);
     }
     fn flush(&mut self);
@@ -41,11 +41,11 @@ impl Embedded {
 }
 
 impl Backend for Embedded {
-    fn submit(&mut self, token: u64, job: Job, deadline: Instant) {
+    fn submit(&mut self, token: u64, job: Job, deadline: Moment) {
         self.submit_until(token, job, deadline, deadline);
     }
 
-    fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
+    fn submit_until(&mut self, token: u64, job: Job, deadline: Moment, in_doubt: Moment) {
         self.unflushed += 1;
         self.pipeline.submit_until(token, job, deadline, in_doubt);
     }

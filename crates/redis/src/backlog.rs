@@ -4,7 +4,9 @@
 //! late. They need not all have arrived: once the socket is full, the rest waits at the client or in
 //! a proxy, and nothing marks its end but a silence.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use hotshard_client::Moment;
 
 use crate::waiting::LONGEST_WAIT;
 
@@ -16,11 +18,11 @@ const QUIET: Duration = Duration::from_secs(1);
 pub struct Backlog {
     /// How long the node has stood still since the first of them may have been sent.
     pub pause: Duration,
-    woke: Instant,
+    woke: Moment,
     /// How many more bytes were in the socket then. With TLS it counts too many.
     unread: usize,
     silence: Duration,
-    idle_since: Option<Instant>,
+    idle_since: Option<Moment>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -38,7 +40,7 @@ impl Backlog {
     }
 
     /// `unread` bytes are in the socket, as the node wakes from `pause`.
-    pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Instant) -> Self {
+    pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Moment) -> Self {
         let silence = if Self::may_go_on_behind(unread) { QUIET } else { Duration::ZERO };
         let new = Self { pause, woke: now, unread, silence, idle_since: None };
         match earlier {
@@ -67,7 +69,7 @@ impl Backlog {
     }
 
     /// `is_idle` says that every command so far has been taken.
-    pub fn review(&mut self, is_idle: bool, now: Instant) -> Verdict {
+    pub fn review(&mut self, is_idle: bool, now: Moment) -> Verdict {
         let since = self.idle_since.or(is_idle.then_some(now));
         self.idle_since = since.filter(|_| is_idle);
         self.unread = if is_idle { 0 } else { self.unread };

@@ -3,9 +3,9 @@
 //! A count asks every shard, and clients come in crowds when a node starts. So one count runs at a
 //! time, and those who ask meanwhile share the next, which still begins after each of them asked.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hotshard_client::{Done, Error, Job, REQUEST_LIMIT};
+use hotshard_client::{Done, Error, Job, Moment, REQUEST_LIMIT};
 
 use crate::backend::Backend;
 
@@ -13,13 +13,13 @@ use crate::backend::Backend;
 const FRESH: Duration = Duration::from_secs(1);
 
 /// A connection's token, and its deadline.
-type Asker = (u64, Instant);
+type Asker = (u64, Moment);
 
 #[derive(Default)]
 pub struct Census {
     /// The result of the last count that had one.
     pub keys: Option<u64>,
-    began: Option<Instant>,
+    began: Option<Moment>,
     is_running: bool,
     /// Those who wait for the count that runs, and for the next.
     present: Vec<Asker>,
@@ -28,17 +28,17 @@ pub struct Census {
 
 impl Census {
     /// The last count, unless it is time for another.
-    pub fn recent(&self, now: Instant) -> Option<u64> {
+    pub fn recent(&self, now: Moment) -> Option<u64> {
         let is_fresh = self.began.is_some_and(|at| now - at < FRESH);
         self.keys.filter(|_| is_fresh || self.is_running || !self.next.is_empty())
     }
 
-    pub fn ask(&mut self, token: u64, deadline: Instant) {
+    pub fn ask(&mut self, token: u64, deadline: Moment) {
         self.next.push((token, deadline));
     }
 
     /// A count goes on when its askers give up, so that a slow one still serves those who come later.
-    pub fn start(&mut self, backend: &mut impl Backend, now: Instant) {
+    pub fn start(&mut self, backend: &mut impl Backend, now: Moment) {
         if !self.is_running && !self.next.is_empty() {
             (self.is_running, self.began) = (true, Some(now));
             self.present = std::mem::take(&mut self.next);
@@ -48,7 +48,7 @@ impl Census {
 
     /// Replaces a count among the `completions` with one for each of its askers, and adds a failure
     /// for each whose time is up.
-    pub fn hand_out(&mut self, completions: &mut Vec<(u64, Done)>, now: Instant) {
+    pub fn hand_out(&mut self, completions: &mut Vec<(u64, Done)>, now: Moment) {
         if !self.is_running {
             return;
         }
@@ -65,7 +65,7 @@ impl Census {
     }
 
     /// When the next turn is due at the latest.
-    pub fn due(&self, now: Instant) -> Option<Instant> {
+    pub fn due(&self, now: Moment) -> Option<Moment> {
         if !self.is_running {
             return (!self.next.is_empty()).then_some(now);
         }

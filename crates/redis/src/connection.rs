@@ -2,9 +2,9 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hotshard_client::{Account, Done, Job, REQUEST_LIMIT};
+use hotshard_client::{Account, Done, Job, Moment, REQUEST_LIMIT};
 
 use crate::backend::Backend;
 use crate::backlog::Backlog;
@@ -80,17 +80,17 @@ pub struct Connection {
     is_shrunk: bool,
     waiting: Waiting,
     /// When it last was authenticated, or else opened.
-    trusted_at: Instant,
+    trusted_at: Moment,
     /// The turn in which it last read, and how much.
-    last_read: (Instant, usize),
+    last_read: (Moment, usize),
     delivery: Delivery,
     is_cut_off: bool,
     /// It was cut off with writes under way, and may not say `UNKNOWN` before this.
-    final_at: Option<Instant>,
+    final_at: Option<Moment>,
 }
 
 impl Connection {
-    pub fn new(id: u32, stream: Stream, shared: &Shared<impl Backend>, now: Instant) -> Self {
+    pub fn new(id: u32, stream: Stream, shared: &Shared<impl Backend>, now: Moment) -> Self {
         Self {
             id,
             stream,
@@ -135,7 +135,7 @@ impl Connection {
         self.writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
-    pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
+    pub fn complete(&mut self, tag: u32, done: Done, now: Moment) {
         if !self.is_cut_off {
             self.schedule.complete(tag, done, now);
         }
@@ -152,7 +152,7 @@ impl Connection {
     }
 
     /// The node has stood still for this long.
-    pub fn woke(&mut self, pause: Duration, now: Instant) {
+    pub fn woke(&mut self, pause: Duration, now: Moment) {
         let unread = self.stream.unread();
         self.readable |= unread > 0;
         // If the pause came in the middle of a turn, that turn may have emptied a full socket since.
@@ -164,7 +164,7 @@ impl Connection {
     }
 
     /// The first half of a turn: reads once, and submits the jobs that can start.
-    pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
+    pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         (self.is_costly, self.was_served, self.is_shrunk) = (false, true, false);
         self.collect(shared);
         self.review_backlog(now);
@@ -198,7 +198,7 @@ impl Connection {
     }
 
     /// The second half of a turn: writes once.
-    pub fn send(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
+    pub fn send(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         self.collect(shared);
         if self.has_unsent() || self.replies.all_written() {
             shared.budget.end_favour(self.id);
@@ -238,7 +238,7 @@ impl Connection {
     }
 
     /// Whether it has ended in good order.
-    pub fn is_over(&self, now: Instant) -> bool {
+    pub fn is_over(&self, now: Moment) -> bool {
         self.delivery.is_finished() && self.exhausted || self.delivery.is_complete(now)
     }
 
@@ -251,7 +251,7 @@ impl Connection {
     }
 
     /// Why the client has to go although there is room for it, if it does.
-    pub fn overdue(&mut self, is_stopping: bool, now: Instant) -> Option<&'static str> {
+    pub fn overdue(&mut self, is_stopping: bool, now: Moment) -> Option<&'static str> {
         self.review_backlog(now);
         if !self.session.stranger {
             self.trusted_at = now;
@@ -271,7 +271,7 @@ impl Connection {
 
     /// Drops its commands and replies, and leaves it only to say `why`. Returns false if it cannot,
     /// or has had its chance.
-    pub fn cut_off(&mut self, why: &str, shared: &mut Shared<impl Backend>, now: Instant) -> bool {
+    pub fn cut_off(&mut self, why: &str, shared: &mut Shared<impl Backend>, now: Moment) -> bool {
         if std::mem::replace(&mut self.is_cut_off, true) {
             return false;
         }
@@ -301,7 +301,7 @@ impl Connection {
     }
 
     /// Takes all of `room` to read ahead, if the client may be stuck. Returns whether it did.
-    pub fn claim_room(&mut self, room: &mut usize, now: Instant) -> bool {
+    pub fn claim_room(&mut self, room: &mut usize, now: Moment) -> bool {
         let is_stuck = self.readable
             && !self.exhausted
             && !self.session.stranger
@@ -317,7 +317,7 @@ impl Connection {
     }
 
     /// What it keeps from the others, if its client has stopped reading.
-    pub fn hoarded(&self, now: Instant) -> Option<usize> {
+    pub fn hoarded(&self, now: Moment) -> Option<usize> {
         (self.counted > LEAST_SHARE && self.delivery.stalled_for(now) >= HOARDING)
             .then_some(self.counted)
     }
@@ -343,7 +343,7 @@ impl Connection {
     }
 
     /// Ends the connection rather than take an old write for a new one.
-    fn review_backlog(&mut self, now: Instant) {
+    fn review_backlog(&mut self, now: Moment) {
         if !self.waiting.can_go_on(self.is_idle(), now) {
             self.wind_up();
         }
@@ -416,7 +416,7 @@ impl Connection {
             && self.can_buffer_replies(budget)
     }
 
-    fn read(&mut self, stats: &mut Stats, now: Instant) {
+    fn read(&mut self, stats: &mut Stats, now: Moment) {
         if self.session.ending {
             self.input.consume(self.input.len());
         }
@@ -443,7 +443,7 @@ impl Connection {
         }
     }
 
-    fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
+    fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         let deadlines = self.waiting.deadlines(now);
         let Shared { backend, facts, stats, spares, budget, census, roster } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
@@ -500,7 +500,7 @@ impl Connection {
         stats.errors += std::mem::take(&mut self.replies.errors);
     }
 
-    fn write(&mut self, stats: &mut Stats, now: Instant) {
+    fn write(&mut self, stats: &mut Stats, now: Moment) {
         let unsent = self.replies.output.unsent();
         if self.deaf {
             return self.replies.output.mark_sent(unsent.len());

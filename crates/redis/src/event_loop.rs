@@ -7,10 +7,10 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
-use hotshard_client::Done;
+use hotshard_client::{Done, Moment, moment};
 use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
@@ -83,7 +83,7 @@ impl<B: Backend> EventLoop<B> {
     /// Serves until told to stop, and then until the commands that it took are answered.
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
-        let mut now = Instant::now();
+        let mut now = moment();
         let mut next_sweep = now;
         while self.listener.is_some() || !self.connections.is_empty() {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
@@ -94,7 +94,7 @@ impl<B: Backend> EventLoop<B> {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => self.notice(&events),
             }
-            let last_turn = std::mem::replace(&mut now, Instant::now());
+            let last_turn = std::mem::replace(&mut now, moment());
             if now - last_turn > PAUSE {
                 self.wake_from(now - last_turn, now);
             }
@@ -125,7 +125,7 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn wake_from(&mut self, pause: Duration, now: Instant) {
+    fn wake_from(&mut self, pause: Duration, now: Moment) {
         self.connections.values_mut().for_each(|connection| connection.woke(pause, now));
         (self.paused, self.accepting) = (self.paused + pause, true);
     }
@@ -140,7 +140,7 @@ impl<B: Backend> EventLoop<B> {
     }
 
     /// All deadlines of a turn count from `now`, so a pause in the middle of it extends none.
-    fn turn(&mut self, now: Instant) {
+    fn turn(&mut self, now: Moment) {
         self.take_completions(now);
         if self.shared.budget.credit.take_news() {
             self.connections.values_mut().for_each(|one| one.count(&mut self.shared.budget));
@@ -193,7 +193,7 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn take_completions(&mut self, now: Instant) {
+    fn take_completions(&mut self, now: Moment) {
         let mut completions = std::mem::take(&mut self.completions);
         self.shared.backend.drain(&mut completions);
         self.shared.census.hand_out(&mut completions, now);
@@ -206,7 +206,7 @@ impl<B: Backend> EventLoop<B> {
         self.completions = completions;
     }
 
-    fn accept(&mut self, now: Instant) {
+    fn accept(&mut self, now: Moment) {
         for _ in 0..TURN_ACCEPTS {
             let Some(listener) = self.listener.as_ref().filter(|_| self.accepting) else {
                 self.accepting = false;
@@ -223,7 +223,7 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn admit(&mut self, mut stream: Stream, now: Instant) -> io::Result<()> {
+    fn admit(&mut self, mut stream: Stream, now: Moment) -> io::Result<()> {
         if self.connections.len() >= self.shared.facts.max_clients {
             self.shared.stats.rejected += 1;
             _ = stream.write(b"-ERR max number of clients reached\r\n");
@@ -257,7 +257,7 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn sweep(&mut self, now: Instant) {
+    fn sweep(&mut self, now: Moment) {
         self.sweeps += 1;
         self.accepting = true;
         let (is_stopping, shrinks) =
@@ -306,7 +306,7 @@ impl<B: Backend> EventLoop<B> {
         &mut self,
         mut excess: usize,
         why: &str,
-        now: Instant,
+        now: Moment,
         size: impl Fn(&Connection) -> Option<usize>,
     ) {
         if excess == 0 {

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
-use hotshard_client::Store;
+use hotshard_client::{Store, moment};
 use mio::{Poll, Waker};
 use rustix::process::{Resource, getrlimit};
 
@@ -48,7 +47,7 @@ impl Server {
             password: config.password,
             port: address.port(),
             max_clients: config.max_clients.min(files / 2),
-            started: Instant::now(),
+            started: moment(),
         };
         tracing::info!(%address, max_clients = facts.max_clients, "listening for Redis clients");
         let backend = backend(waker.clone());

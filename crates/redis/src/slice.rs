@@ -2,7 +2,9 @@
 //!
 //! It is time, and not a count of commands or bytes, so that a command pays whatever makes it costly.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use hotshard_client::{Moment, moment};
 
 const SLICE: Duration = Duration::from_millis(1);
 /// The clock is read once commands and values of this many bytes have been gone through.
@@ -13,7 +15,7 @@ const OVERHEAD: usize = 64;
 #[derive(Default)]
 pub struct Slice {
     /// When the clock was first read. Most turns never get that far.
-    began: Option<Instant>,
+    began: Option<Moment>,
     bytes: usize,
     pub is_spent: bool,
 }
@@ -24,10 +26,10 @@ impl Slice {
     pub fn spend(&mut self, bytes: usize, work: impl FnOnce()) {
         self.bytes += bytes + OVERHEAD;
         let is_timed = self.bytes >= BYTES_BETWEEN_LOOKS;
-        let began = is_timed.then(|| *self.began.get_or_insert_with(Instant::now));
+        let began = is_timed.then(|| *self.began.get_or_insert_with(moment));
         work();
         if let Some(began) = began {
-            (self.bytes, self.is_spent) = (0, began.elapsed() >= SLICE);
+            (self.bytes, self.is_spent) = (0, moment() - began >= SLICE);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! How long a connection's commands have waited before they were taken, and what that leaves them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hotshard_client::{LEAST_WRITE_TIME, REQUEST_LIMIT};
+use hotshard_client::{LEAST_WRITE_TIME, Moment, REQUEST_LIMIT};
 
 use crate::backlog::{Backlog, Verdict};
 
@@ -21,26 +21,26 @@ const BEHIND: Duration = Duration::from_millis(20);
 /// When the jobs of a command must end.
 #[derive(Clone, Copy)]
 pub struct Deadlines {
-    pub read: Instant,
+    pub read: Moment,
     /// A write takes effect by then or never.
-    pub write: Instant,
+    pub write: Moment,
 }
 
 #[derive(Default)]
 pub struct Waiting {
     /// Since when the socket has had bytes that are not read.
-    unread_since: Option<Instant>,
+    unread_since: Option<Moment>,
     /// The earliest that the bytes of the last read can have arrived.
-    arrived: Option<Instant>,
+    arrived: Option<Moment>,
     /// Since when the input has waited for the schedule, and the stalls since it was read.
-    held_since: Option<Instant>,
+    held_since: Option<Moment>,
     stalled: Duration,
     backlog: Option<Backlog>,
 }
 
 impl Waiting {
     /// Says whether the socket may have bytes that are not read.
-    pub fn readable(&mut self, readable: bool, now: Instant) {
+    pub fn readable(&mut self, readable: bool, now: Moment) {
         self.unread_since = readable.then(|| self.unread_since.unwrap_or(now));
     }
 
@@ -51,23 +51,23 @@ impl Waiting {
     }
 
     /// The schedule has no room for the next command.
-    pub fn held(&mut self, now: Instant) {
+    pub fn held(&mut self, now: Moment) {
         self.held_since.get_or_insert(now);
     }
 
     /// Whether it is the port, and not the client, that sets the pace of the commands.
-    pub fn is_behind(&self, now: Instant) -> bool {
+    pub fn is_behind(&self, now: Moment) -> bool {
         self.held_since.is_some() || self.unread_since.is_some_and(|since| now - since >= BEHIND)
     }
 
     /// The node has stood still for `pause`, and has commands or `unread` bytes from before.
-    pub fn woke(&mut self, pause: Duration, unread: usize, now: Instant) {
+    pub fn woke(&mut self, pause: Duration, unread: usize, now: Moment) {
         self.backlog = Some(Backlog::new(self.backlog.take(), pause, unread, now));
     }
 
     /// Looks whether the commands from before a pause have ended. Returns false if that cannot be
     /// told, and they are too old for any write.
-    pub fn can_go_on(&mut self, is_idle: bool, now: Instant) -> bool {
+    pub fn can_go_on(&mut self, is_idle: bool, now: Moment) -> bool {
         let Some(backlog) = &mut self.backlog else { return true };
         match backlog.review(is_idle, now) {
             Verdict::Lasts => {}
@@ -82,7 +82,7 @@ impl Waiting {
     }
 
     /// The deadlines of the commands that are taken now.
-    pub fn deadlines(&mut self, now: Instant) -> Deadlines {
+    pub fn deadlines(&mut self, now: Moment) -> Deadlines {
         let held = self.held_since.take().map(|since| now - since);
         self.stalled += held.filter(|held| *held > STALL).unwrap_or_default();
         // A socket that has not been empty for a whole limit carries a stream, whose commands
@@ -104,21 +104,21 @@ mod tests {
     /// The deadline, in milliseconds from its arrival, of the end of a pipeline that is read in
     /// pieces, with these waits for the schedule between them.
     fn deadline_after(waits: &[u64]) -> u128 {
-        let (start, mut waiting) = (Instant::now(), Waiting::default());
+        let (start, mut waiting) = (hotshard_client::moment(), Waiting::default());
         let mut now = start;
         for wait in waits {
             waiting.readable(true, now);
             waiting.read(1);
             waiting.deadlines(now);
             waiting.held(now);
-            now += Duration::from_millis(*wait);
+            now = now + Duration::from_millis(*wait);
         }
         (waiting.deadlines(now).read - start).as_millis()
     }
 
     #[test]
     fn a_port_is_behind_while_its_schedule_is_full_or_the_socket_stays_so() {
-        let (now, mut waiting) = (Instant::now(), Waiting::default());
+        let (now, mut waiting) = (hotshard_client::moment(), Waiting::default());
         waiting.readable(true, now);
         assert!(!waiting.is_behind(now) && waiting.is_behind(now + BEHIND));
         waiting.readable(false, now);

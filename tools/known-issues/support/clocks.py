@@ -11,7 +11,7 @@ import rig
 
 
 class Settings(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_long) for name in ("step", "hidden", "ppm", "timers", "read_boot")]
+    _fields_ = [(name, ctypes.c_long) for name in ("step", "hidden", "ppm", "timers", "read_boot", "suspended")]
 
 
 class Clocks:
@@ -44,4 +44,9 @@ class Clocks:
 
     def thaw(self) -> None:
         self.set.hidden += time.monotonic_ns() - self.frozen_at
+        self.process.resume()
+
+    def wake(self) -> None:
+        """Ends a freeze as a suspend ends, in which only the monotonic clock stood still."""
+        self.set.suspended += time.monotonic_ns() - self.frozen_at
         self.process.resume()

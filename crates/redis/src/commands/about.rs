@@ -1,9 +1,9 @@
 //! The commands with which clients learn what kind of server this is.
 
 use std::fmt::Write;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use hotshard_client::Job;
+use hotshard_client::{Job, Moment};
 
 use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, Roster, bad_subcommand, help, is, lowercase};
@@ -52,7 +52,7 @@ pub struct Facts {
     pub password: Option<Password>,
     pub port: u16,
     pub max_clients: usize,
-    pub started: Instant,
+    pub started: Moment,
 }
 
 /// `INFO [section...]`
@@ -110,7 +110,7 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
         ("arch_bits", usize::BITS.to_string()),
         ("process_id", std::process::id().to_string()),
         ("tcp_port", facts.port.to_string()),
-        ("uptime_in_seconds", facts.started.elapsed().as_secs().to_string()),
+        ("uptime_in_seconds", (hotshard_client::moment() - facts.started).as_secs().to_string()),
     ];
     let clients = vec![
         ("connected_clients", stats.clients.to_string()),

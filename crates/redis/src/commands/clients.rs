@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Instant;
+
+use hotshard_client::Moment;
 
 use super::{
     Context, Handled, Refusal, SYNTAX, bad_subcommand, help, integer, is, lowercase, quoted,
@@ -21,7 +22,7 @@ pub type Roster = BTreeMap<u32, Client>;
 
 pub struct Client {
     address: Option<SocketAddr>,
-    since: Instant,
+    since: Moment,
     pub(super) protocol: Protocol,
     pub(super) name: String,
     library: String,
@@ -29,7 +30,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(address: Option<SocketAddr>, since: Instant) -> Self {
+    pub fn new(address: Option<SocketAddr>, since: Moment) -> Self {
         let (protocol, name, library, library_version) = Default::default();
         Self { address, since, protocol, name, library, library_version }
     }
@@ -38,7 +39,7 @@ impl Client {
         *self = Self::new(self.address, self.since);
     }
 
-    fn line(&self, id: u32, now: Instant) -> String {
+    fn line(&self, id: u32, now: Moment) -> String {
         let Self { name, library, library_version, .. } = self;
         let address = self.address.map_or("unix:0".into(), |address| address.to_string());
         let (age, resp) = ((now - self.since).as_secs(), self.protocol as u8);

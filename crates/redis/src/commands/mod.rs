@@ -13,9 +13,8 @@ mod transaction;
 mod writes;
 
 use std::borrow::Cow;
-use std::time::Instant;
 
-use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, UnixMillis, Write};
+use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, Moment, UnixMillis, Write};
 
 pub use self::about::{Facts, Server};
 pub use self::clients::{Client, Roster};
@@ -66,7 +65,7 @@ pub struct Context<'a> {
     pub spares: &'a mut Spares,
     pub server: Server<'a>,
     pub wall: UnixMillis,
-    pub now: Instant,
+    pub now: Moment,
     pub deadlines: Deadlines,
 }
 

@@ -13,6 +13,8 @@ const ONE_KEY: &str = "MULTI is atomic only when all its commands name one key. 
                        must change together can be fields of one hash. Budgets that are such fields \
                        are charged together by HS.HSPEND key id field amount [field amount ...]";
 const TOO_LONG: &str = "a transaction has at most 10,000 commands, which carry at most 1.25 MiB";
+/// The least that the allocator takes for the bytes of a step or a reply.
+const ALLOCATION: usize = 32;
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -23,6 +25,7 @@ pub struct Transaction {
     steps: Vec<Write>,
     replies: Vec<Reply>,
     bytes: usize,
+    reply_bytes: usize,
     /// Whether a command was refused, so that none will run.
     is_doomed: bool,
     /// Why, if Redis would have taken it. Some clients show only the reply to `EXEC`.
@@ -30,8 +33,12 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// About the memory that it takes, which for short commands is far more than their arguments.
     pub fn bytes(&self) -> usize {
         self.bytes
+            + self.reply_bytes
+            + self.steps.capacity() * (size_of::<Write>() + ALLOCATION)
+            + self.replies.capacity() * (size_of::<Reply>() + ALLOCATION)
     }
 
     pub fn doom(&mut self) {
@@ -43,6 +50,7 @@ impl Transaction {
     }
 
     pub fn add_reply(&mut self, reply: Reply) {
+        self.reply_bytes += reply.bytes() - size_of::<Reply>();
         self.replies.push(reply);
     }
 

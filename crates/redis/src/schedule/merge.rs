@@ -15,10 +15,9 @@
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
-use std::time::Instant;
 
 use hotshard_client::{
-    Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Outcome, Write,
+    Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Moment, Outcome, Write,
 };
 
 use super::{MAX_BLOCKED, Place, Schedule, Work};
@@ -46,7 +45,7 @@ impl Schedule {
     }
 
     /// Adds a read as a `step` that changes nothing, which is run and ordered as any write is.
-    pub fn read_in_line(&mut self, key: &[u8], step: Write, taken: Instant, deadline: Instant) {
+    pub fn read_in_line(&mut self, key: &[u8], step: Write, taken: Moment, deadline: Moment) {
         let before = self.reads_at_end_of_line(key).unwrap_or(0);
         self.flow.look_up(1);
         self.write(key, step, taken, deadline);

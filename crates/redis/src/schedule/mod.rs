@@ -15,11 +15,11 @@ use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, VecDeque};
 use std::hash::BuildHasher;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use hotshard_client::{Done, Error, Flow, Job, Lookups, Page, REQUEST_LIMIT, Write};
+use hotshard_client::{Done, Error, Flow, Job, Lookups, Moment, Page, REQUEST_LIMIT, Write};
 
 use self::behind::Behind;
 pub use self::merge::put;
@@ -79,7 +79,7 @@ pub struct Schedule {
     /// The typical length of the latest values.
     value_bytes: usize,
     /// The last time at which lookups waited for the client to take earlier replies.
-    renewed: Option<Instant>,
+    renewed: Option<Moment>,
     /// It counts a write until its turn to be answered, since that is what fills the window.
     flow: Flow,
 }
@@ -119,7 +119,7 @@ enum Work {
         /// The first place of its command, if that has several writes.
         command: Option<Place>,
         /// Until when it may wait for a steward that has not answered by its deadline.
-        in_doubt: Instant,
+        in_doubt: Moment,
         /// How many of its key's jobs in a row, up to this one, are [reads in line](merge).
         reads: u8,
     },
@@ -238,7 +238,7 @@ impl Schedule {
 
     /// Adds a write, which takes effect by `deadline` or never. What it waited before it was `taken`
     /// has shortened that, but leaves it the whole time to learn its fate.
-    pub fn write(&mut self, key: &[u8], write: Write, taken: Instant, deadline: Instant) {
+    pub fn write(&mut self, key: &[u8], write: Write, taken: Moment, deadline: Moment) {
         self.close_batch();
         let hash = self.hasher.hash_one(key);
         let place = self.end();
@@ -273,7 +273,7 @@ impl Schedule {
 
     /// Adds a scan or a count. It touches every key, so it weighs more than the window: it starts
     /// after all earlier jobs, and no command is taken until it ends.
-    pub fn scan_or_count(&mut self, job: Job, deadline: Instant) {
+    pub fn scan_or_count(&mut self, job: Job, deadline: Moment) {
         self.close_batch();
         let work = match job {
             Job::ScanKeys { count, .. } => Work::Scan { wanted: count, found: None },
@@ -283,7 +283,7 @@ impl Schedule {
     }
 
     /// Takes in the result of a job.
-    pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
+    pub fn complete(&mut self, tag: u32, done: Done, now: Moment) {
         let place = self.first + u64::from(tag.wrapping_sub(self.first as u32) % ROUND);
         match done {
             Done::Lookups(lookups) if tag == ROUND => {
@@ -424,7 +424,7 @@ impl Schedule {
     }
 
     /// A page ends with its shard, so a scan of a sparse store needs many to find its keys.
-    fn complete_page(&mut self, place: Place, result: Result<Page, Error>, now: Instant) {
+    fn complete_page(&mut self, place: Place, result: Result<Page, Error>, now: Moment) {
         let step = self.step(place);
         let Work::Scan { wanted, found } = &mut step.work else {
             unreachable!("only scans give pages")
@@ -507,7 +507,7 @@ mod tests {
     use crate::budget::Share;
 
     /// Gives it increments by 0, 1 and so on, of so many `keys` in turn, and returns how many it took.
-    fn fill(schedule: &mut Schedule, keys: usize, most: usize, now: Instant) -> usize {
+    fn fill(schedule: &mut Schedule, keys: usize, most: usize, now: Moment) -> usize {
         let mut count = 0;
         while count < most && schedule.has_room() {
             let key = (count % keys).to_le_bytes();
@@ -518,7 +518,7 @@ mod tests {
     }
 
     /// Runs its writes to their ends, and returns them as the store got them.
-    fn drain(schedule: &mut Schedule, now: Instant) -> Vec<Write> {
+    fn drain(schedule: &mut Schedule, now: Moment) -> Vec<Write> {
         let share = Share { room: usize::MAX, spare: 0, favoured: false, free_behind_writes: 0 };
         let (account, mut spares) = (Account::new(&Arc::default()), Spares::default());
         let mut writes = Vec::new();
@@ -543,7 +543,7 @@ mod tests {
     }
 
     /// That of a client which has a pace. Its lookups keep it live however fast this test runs.
-    fn paced(now: Instant) -> Schedule {
+    fn paced(now: Moment) -> Schedule {
         let (mut schedule, mut has_pace) = (Schedule::default(), false);
         while !has_pace {
             fill(&mut schedule, 50, 50, now);
@@ -556,7 +556,7 @@ mod tests {
 
     #[test]
     fn only_a_client_with_a_pace_gets_more_than_the_window_and_even_that_is_bounded() {
-        let now = Instant::now();
+        let now = hotshard_client::moment();
         assert_eq!(fill(&mut Schedule::default(), usize::MAX, usize::MAX, now), WINDOW / 2);
         let more = fill(&mut paced(now), usize::MAX, usize::MAX, now) - WINDOW / 2;
         assert!((1..PACED.1 as usize).contains(&more), "{more}");
@@ -564,7 +564,7 @@ mod tests {
 
     #[test]
     fn a_line_that_is_too_long_for_one_list_runs_in_order() {
-        let now = Instant::now();
+        let now = hotshard_client::moment();
         let mut schedule = paced(now);
         let count = fill(&mut schedule, 1, usize::MAX, now);
         assert_eq!(count, SHORT_LINE as usize + MAX_BLOCKED);

@@ -5,9 +5,8 @@
 //! final meanwhile, so later jobs on its key still come after it.
 
 use std::cmp::Reverse;
-use std::time::Instant;
 
-use hotshard_client::{Done, Error, LEAST_WRITE_TIME};
+use hotshard_client::{Done, Error, LEAST_WRITE_TIME, Moment};
 
 use super::{Place, Schedule, Work};
 
@@ -53,7 +52,7 @@ impl Schedule {
     }
 
     /// Takes in the store's refusal of a write.
-    pub(super) fn refused(&mut self, place: Place, now: Instant) {
+    pub(super) fn refused(&mut self, place: Place, now: Moment) {
         let has_time = now + LEAST_WRITE_TIME <= self.peek(place).due.at;
         match self.command_of(place).filter(|_| has_time) {
             Some(command) => self.part_ended(command, |parts| parts.set_aside.push(place)),

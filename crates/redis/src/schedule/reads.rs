@@ -13,10 +13,9 @@
 //! keys has ended, and before any later write to them, so its answers are in order.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use foldhash::HashMap;
-use hotshard_client::{Content, Error, Lookups, Version};
+use hotshard_client::{Content, Error, Lookups, Moment, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest::{Latest, Number};
@@ -34,7 +33,7 @@ pub type Found<'a> = Result<Option<Content<'a>>, Error>;
 /// When a lookup must end.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Due {
-    pub at: Instant,
+    pub at: Moment,
     /// Whether the client chose that time, so that nothing moves it.
     pub firm: bool,
 }

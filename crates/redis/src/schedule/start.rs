@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Instant;
 
-use hotshard_client::{Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT};
+use hotshard_client::{
+    Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, Moment, REQUEST_LIMIT,
+};
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
 use crate::budget::Share;
@@ -42,7 +43,7 @@ impl Schedule {
 
     /// The client has replies to take. If lookups wait for room meanwhile, that time is not held
     /// against them, or a pipeline would fail just for the size of its values.
-    pub fn renew(&mut self, now: Instant, share: Share) {
+    pub fn renew(&mut self, now: Moment, share: Share) {
         if self.reads.is_put_off() || self.next().is_some_and(|next| !self.fits(next, share)) {
             self.renewed = Some(now);
         }
@@ -52,10 +53,10 @@ impl Schedule {
     /// deadline, and the end of its time in doubt.
     pub fn start(
         &mut self,
-        now: Instant,
+        now: Moment,
         (mut share, account): (Share, &Arc<Account>),
         spares: &mut Spares,
-        mut submit: impl FnMut(u32, Job, Instant, Instant),
+        mut submit: impl FnMut(u32, Job, Moment, Moment),
     ) {
         self.close_batch();
         while let Some(next) = self.next() {
@@ -175,7 +176,7 @@ impl Schedule {
         has_room.then_some(Next { place, is_round: false, is_first, bytes, due: step.due })
     }
 
-    fn deadline(&self, due: Due) -> Instant {
+    fn deadline(&self, due: Due) -> Moment {
         let renewed = self.renewed.filter(|_| !due.firm);
         renewed.map_or(due.at, |renewed| due.at.max(renewed + REQUEST_LIMIT))
     }
@@ -203,7 +204,7 @@ mod tests {
 
     #[test]
     fn a_write_that_queued_in_its_socket_keeps_the_whole_time_to_learn_its_fate() {
-        let (mut schedule, taken) = (Schedule::default(), Instant::now());
+        let (mut schedule, taken) = (Schedule::default(), hotshard_client::moment());
         let deadline = taken + LEAST_WRITE_TIME;
         schedule.write(b"key", Write::Increment(1), taken, deadline);
         let share = Share { room: usize::MAX, spare: 0, favoured: false, free_behind_writes: 0 };

@@ -145,3 +145,15 @@ fn long_replies_take_turns_and_those_that_are_never_read_make_way() {
     let reply = reply.expect("the patient client never had its turn");
     assert_eq!(reply[1..].split(", ").enumerate().filter(|(n, it)| is_value(it, *n)).count(), KEYS);
 }
+
+#[test]
+fn an_open_transaction_counts_with_the_memory_of_its_steps() {
+    const COMMANDS: usize = 9000;
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.send(format!("MULTI\n{}", "INCR k\n".repeat(COMMANDS))).replies(1 + COMMANDS);
+    let least = COMMANDS * size_of::<hotshard_client::Write>();
+    rig.until(|rig| rig.server.stats().buffered_bytes as usize >= least);
+    assert_eq!(client.ask("DISCARD"), "+OK");
+    rig.until(|rig| (rig.server.stats().buffered_bytes as usize) < COMMANDS);
+}

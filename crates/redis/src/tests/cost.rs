@@ -1,10 +1,9 @@
 //! Measures the port's own work, with a store that answers at once.
 
 use std::io::{Read, Write as _};
-use std::time::Instant;
 
 use fastrand::Rng;
-use hotshard_client::{Answer, Done, Job, Outcome, UnixMillis, Write};
+use hotshard_client::{Answer, Done, Job, Moment, Outcome, UnixMillis, Write};
 
 use super::client::{Client, encode};
 use crate::backend::Backend;
@@ -20,7 +19,7 @@ const ROUNDS: usize = 300;
 struct Prompt(Vec<(u64, Done)>);
 
 impl Backend for Prompt {
-    fn submit(&mut self, token: u64, job: Job, _: Instant) {
+    fn submit(&mut self, token: u64, job: Job, _: Moment) {
         let mut outcome = Outcome { applied: true, ..Outcome::default() };
         match job {
             Job::Lookups(mut lookups) => {

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fastrand::Rng;
 use hotshard_client::{
-    Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
-    UnixMillis, Version, Write, most_returned, parse_counter,
+    Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Moment,
+    Outcome, Page, UnixMillis, Version, Write, moment, most_returned, parse_counter,
 };
 
 use super::client::Client;
@@ -88,9 +88,9 @@ impl Rig {
 
     /// Waits until `holds` does.
     pub fn until(&self, holds: impl Fn(&Self) -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(60);
+        let deadline = moment() + Duration::from_secs(60);
         while !holds(self) {
-            assert!(Instant::now() < deadline, "waited in vain: {:?}", self.server.stats());
+            assert!(moment() < deadline, "waited in vain: {:?}", self.server.stats());
             std::thread::sleep(Duration::from_millis(2));
         }
     }
@@ -110,14 +110,14 @@ impl Rig {
 
 struct Fake {
     state: Arc<Mutex<State>>,
-    running: Vec<(u64, Job, Instant)>,
+    running: Vec<(u64, Job, Moment)>,
     /// The tokens of the jobs that will miss their deadlines.
     late: HashSet<u64>,
     rng: Rng,
 }
 
 impl Backend for Fake {
-    fn submit(&mut self, token: u64, mut job: Job, deadline: Instant) {
+    fn submit(&mut self, token: u64, mut job: Job, deadline: Moment) {
         let stalls = |key: &[u8]| key.starts_with(b"stalled");
         let mut state = self.state.lock().unwrap();
         state.jobs += 1;
@@ -137,9 +137,9 @@ impl Backend for Fake {
             state.may_return += most_returned(write.steps()).min(MAX_VALUE);
         }
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
-        let ends = if stalled { deadline } else { Instant::now() + takes };
+        let ends = if stalled { deadline } else { moment() + takes };
         self.late.extend((!takes.is_zero() && ends > deadline).then_some(token));
-        let is_late = state.keeps_deadlines && deadline <= Instant::now();
+        let is_late = state.keeps_deadlines && deadline <= moment();
         self.late.extend((is_late && matches!(job, Job::Lookups(_))).then_some(token));
         self.running.push((token, job, ends.min(deadline)));
     }
@@ -151,11 +151,11 @@ impl Backend for Fake {
 
     fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
         let mut state = self.state.lock().unwrap();
-        let (paused, now) = (state.paused, Instant::now());
+        let (paused, now) = (state.paused, moment());
         self.rng.shuffle(&mut self.running);
         let holds_writes = state.holds_writes;
         let is_held = |job: &Job| paused || holds_writes && !matches!(job, Job::Lookups(_));
-        let ends = |job: &mut (_, _, Instant)| !is_held(&job.1) && job.2 <= now && self.rng.bool();
+        let ends = |job: &mut (_, _, Moment)| !is_held(&job.1) && job.2 <= now && self.rng.bool();
         let ended = self.running.extract_if(.., ends);
         out.extend(ended.map(|(token, job, _)| match (self.late.remove(&token), job) {
             (true, Job::Lookups(lookups)) => (token, Done::Lookups(lookups)),
@@ -166,7 +166,7 @@ impl Backend for Fake {
 
     fn arm(&mut self) -> bool {
         // On a busy host each yield costs a time slice, which jobs that are due cannot spare.
-        let now = Instant::now();
+        let now = moment();
         if self.state.lock().unwrap().paused || self.running.iter().all(|job| job.2 > now) {
             std::thread::yield_now();
         }

@@ -1,7 +1,8 @@
 //! The parser against `redis-protocol`, against itself on other splits, and against damage.
 
 use std::hint::black_box;
-use std::time::Instant;
+
+use hotshard_client::moment;
 
 use fastrand::Rng;
 use proptest::collection::vec;
@@ -144,12 +145,12 @@ fn speed_beside_the_reference() {
         let mut ends: Vec<_> = (piece..bytes.len()).step_by(piece).collect();
         ends.push(bytes.len());
         let mut time = |parse: &mut dyn FnMut(&mut [u8]) -> bool| {
-            let start = Instant::now();
+            let start = moment();
             for _ in 0..rounds {
                 let whole = ends.iter().filter(|&&end| parse(black_box(&mut bytes[..end]))).count();
                 assert_eq!(whole, 1);
             }
-            start.elapsed() / rounds
+            (moment() - start) / rounds
         };
         let mut parser = Parser::default();
         let own = time(&mut |input| parser.parse(input, false) != Ok(Parsed::Incomplete));

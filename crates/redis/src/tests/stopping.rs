@@ -2,9 +2,9 @@
 
 use std::io::{BufRead, Read, Write};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hotshard_client::MAX_VALUE;
+use hotshard_client::{MAX_VALUE, moment};
 
 use super::client::encode;
 use super::fake::Rig;
@@ -40,8 +40,8 @@ fn a_client_that_reads_slowly_but_steadily_is_not_closed() {
     let value = "v".repeat(MAX_VALUE);
     assert_eq!(client.send(encode(&["SET", "a", &value])).reply(), "+OK");
     client.send("GET a\n".repeat(REPLIES) + "QUIT\n");
-    let (began, mut read) = (Instant::now(), 0);
-    while began.elapsed() < PATIENCE + Duration::from_secs(3) {
+    let (began, mut read) = (moment(), 0);
+    while moment() - began < PATIENCE + Duration::from_secs(3) {
         client.0.read_exact(&mut [0; 8 << 10]).unwrap();
         read += 8 << 10;
         thread::sleep(Duration::from_millis(125));
