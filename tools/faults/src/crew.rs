@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 pub struct Crew<T> {
     /// Dropping these ends the threads.
@@ -33,6 +33,12 @@ impl<T: Send + 'static> Crew<T> {
         drop(self.stops);
         self.threads.into_iter().map(|it| it.join().expect("a watch does not panic")).collect()
     }
+}
+
+/// The cores that the calling thread may use.
+pub fn own_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Sets how the kernel schedules the calling thread.

@@ -20,10 +20,9 @@ use anyhow::Result;
 use procfs::prelude::*;
 use procfs::process::{Process, Schedstat};
 use procfs::{CpuTime, KernelStats};
-use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::awake::fill_idle_time;
-use crate::crew::{Crew, set_policy};
+use crate::crew::{Crew, own_cores, set_policy};
 
 /// A reply to a batch with a deadline has under a millisecond to spare, so shorter pauses must show.
 const NAP: Duration = Duration::from_micros(500);
@@ -92,8 +91,7 @@ pub struct Watch {
 impl Watch {
     /// Watches the cores that the calling thread may use, and keeps them [awake](crate::awake).
     pub fn start() -> Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
+        let cores = own_cores()?;
         let start = Work::on(&cores)?;
         // Under a container's CPU quota, spinning would use up the store's time.
         let has_quota = thread::available_parallelism()?.get() < cores.len();

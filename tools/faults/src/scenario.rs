@@ -118,6 +118,13 @@ pub enum Step {
         on: Targets,
         ms: u64,
     },
+    /// Has these processes share so few cores. Their clients are still owed service.
+    Crowd {
+        on: Targets,
+        cores: NonZeroUsize,
+    },
+    /// Leaves each of their threads a seventieth of one core. Mending that takes root.
+    Starve(Targets),
     /// These nodes' clients expect service again from now on, although a fault has touched them.
     Expect(Targets),
     /// Drops a share of the datagrams that these nodes get, and repeats a share of those that they

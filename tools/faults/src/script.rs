@@ -11,7 +11,7 @@ use hotshard_cluster::Role;
 use crate::clients::{self, Clients, Kind, Log, Mix, Recorder, Site};
 use crate::figures::{Figures, Impairment, Timeline};
 use crate::scenario::{Step, Targets};
-use crate::stage::{Footprints, Harm, Id, Stage, name};
+use crate::stage::{Footprints, Harm, Id, Stage, ledger_lag_ms, name};
 
 /// Hellos, pings and renewals are shorter.
 const SHORT_PACKET: u16 = 576;
@@ -52,7 +52,11 @@ impl Script {
             Step::Measure { name, ms } => {
                 let from = self.site.now();
                 self.timeline.windows.push((name.clone(), from..from + ms * 1_000_000));
-                self.wait(*ms)
+                self.wait(*ms)?;
+                if let Some(lag) = ledger_lag_ms(&self.stage.cluster) {
+                    self.figures.raise(&format!("{name}.ledger_lag_ms"), lag);
+                }
+                Ok(())
             }
             Step::Kill(targets) => self.harm(targets, Harm::Killed),
             Step::Pause(targets) => self.harm(targets, Harm::Paused),
@@ -70,6 +74,17 @@ impl Script {
                 let ids = self.stage.pick(on, &[], &mut self.rng)?;
                 let what = format!("slowed {} by {ms} ms", names(&ids));
                 self.fault(what, &ids, false, |stage| stage.slow(&ids, Duration::from_millis(*ms)))
+            }
+            Step::Crowd { on, cores } => {
+                let ids = self.stage.pick(on, &[], &mut self.rng)?;
+                self.note(format!("crowded {} on {cores} cores", names(&ids)));
+                self.stage.crowd(&ids, *cores)
+            }
+            Step::Starve(targets) => {
+                let ids = self.stage.pick(targets, &[], &mut self.rng)?;
+                self.fault(format!("starved {}", names(&ids)), &ids, true, |stage| {
+                    stage.starve(&ids)
+                })
             }
             Step::Expect(targets) => {
                 let ids = self.stage.pick(targets, &[], &mut self.rng)?;

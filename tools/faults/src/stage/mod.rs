@@ -1,5 +1,6 @@
 //! The cluster under test, and what can be done to it.
 
+mod cores;
 mod delay_line;
 mod monitor;
 mod network;
@@ -10,6 +11,7 @@ mod targets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -17,7 +19,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_cluster::{Cluster, Role, Signal, Spec};
 
-pub use self::monitor::{Footprints, Monitor};
+use self::cores::Rival;
+pub use self::monitor::{Footprints, Monitor, ledger_lag_ms};
 use self::network::Network;
 use self::power::Power;
 use self::slow_disks::SlowDisks;
@@ -50,6 +53,9 @@ pub struct Stage {
     power: Option<Power>,
     deaf: BTreeSet<usize>,
     slowed: BTreeSet<Id>,
+    /// The ids of the processes that are crowded or starved.
+    confined: BTreeSet<u32>,
+    rival: Option<Rival>,
     harmed: BTreeMap<Id, Harm>,
     /// The memory servers' ids when the cluster last settled, and the servers restarted since.
     server_ids: BTreeMap<SocketAddr, u64>,
@@ -100,7 +106,7 @@ impl Stage {
             spec.setup(role, index).prefix.extend(power.iter().flat_map(Power::prefix));
         }
         let cluster = Cluster::start(spec)?;
-        let (deaf, slowed, harmed, server_ids, restarted) = Default::default();
+        let (deaf, slowed, confined, rival, harmed, server_ids, restarted) = Default::default();
         let mut stage = Self {
             cluster,
             embedded_nodes: 0,
@@ -110,6 +116,8 @@ impl Stage {
             power,
             deaf,
             slowed,
+            confined,
+            rival,
             harmed,
             server_ids,
             restarted,
@@ -181,12 +189,34 @@ impl Stage {
         Ok(())
     }
 
+    pub fn crowd(&mut self, ids: &[Id], count: NonZeroUsize) -> Result<()> {
+        self.confine(ids).into_iter().try_for_each(|process| cores::crowd(process, count.get()))
+    }
+
+    pub fn starve(&mut self, ids: &[Id]) -> Result<()> {
+        let processes = self.confine(ids);
+        let rival = self.rival.insert(Rival::start()?);
+        processes.into_iter().try_for_each(|process| rival.starve(process))
+    }
+
+    fn confine(&mut self, ids: &[Id]) -> Vec<u32> {
+        let processes = Vec::from_iter(ids.iter().map(|id| self.cluster.process(id.0, id.1).pid));
+        self.confined.extend(&processes);
+        processes
+    }
+
     pub fn resume(&mut self, (role, index): Id) -> Result<()> {
         self.harmed.remove(&(role, index));
         Ok(self.cluster.signal(role, index, Signal::CONT)?)
     }
 
     pub fn mend(&mut self) -> Result<()> {
+        self.rival = None;
+        let confined = std::mem::take(&mut self.confined);
+        self.running()
+            .map(|it| it.1)
+            .filter(|it| confined.contains(it))
+            .try_for_each(cores::release)?;
         self.slow(&Vec::from_iter(self.slowed.iter().copied()), Duration::ZERO)?;
         if let Some(network) = &self.network {
             std::mem::take(&mut self.deaf).into_iter().try_for_each(|host| network.heal(host))?;

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hotshard_cluster::{Cluster, Role};
+use hotshard_cluster::{Cluster, Role, http_get};
 use serde_json::Value;
 
 use crate::clients::Site;
@@ -68,6 +68,14 @@ impl Monitor {
         drop(self.stop);
         self.thread.join().expect("the monitor does not panic")
     }
+}
+
+/// How far behind the ledger says that it is, if there is one and it answers.
+pub fn ledger_lag_ms(cluster: &Cluster) -> Option<f64> {
+    let metrics = cluster.manifest().of(Role::Ledger).next()?.metrics?;
+    let (_, text) = http_get(metrics, "/metrics").ok()?;
+    let seconds = text.lines().find_map(|it| it.strip_prefix("hotshard_ledger_lag_seconds "))?;
+    Some(seconds.parse::<f64>().ok()? * 1e3)
 }
 
 /// A node's counters restart with it, so each figure is the highest sum seen: a lower bound.
