@@ -195,4 +195,14 @@ mod tests {
         assert_eq!(choose("gone:1", "", Some("own:7300")).unwrap(), "0.0.0.0:7300 ");
         assert_eq!(choose("gone:1", "", None), None);
     }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "other hosts cannot dial")]
+    fn a_node_that_is_told_localhost_can_be_dialled_from_other_hosts() {
+        let secret = Secret::new(b"a secret that is long enough").ok();
+        let config = Config { secret, ..Config::new(["localhost:1"]) };
+        let (listen, _) = config.choose(|_| Some([Ipv4Addr::LOCALHOST.into(); 2].into())).unwrap();
+        assert!(!listen.ip().is_loopback(), "other hosts cannot dial {listen}");
+    }
 }

@@ -57,6 +57,8 @@ It could also keep a node that other programs starve. So we put one of four node
 | All | 0, 0, 1 | 0, 550, 0 | 4.7, 3.1, 1.7 |
 
 That is no worse. But both builds show that a node with a sliver of a core costs more than a dead one.
+Since 2027-01-09 the scenario `starved-node` shows that: sweeps of all shards took 2.2 and 2.7 s. With lighter loads they took 0.7 to 1.8 s, and stayed slow for up to 4 s.
+By the code, the leader is slow to find such a node late because its long turns excuse its round trips, and a turn is timed by the clock and not by its CPU time. That was not changed.
 
 | Not built | Why |
 |---|---|

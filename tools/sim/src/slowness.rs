@@ -15,6 +15,8 @@ pub enum Course {
     Rising,
     /// The whole delay for this long, then none for as long, and so on.
     Wavering(Nanos),
+    /// Steady, but only on the links between two nodes.
+    AmongNodes,
 }
 
 /// A delay on each round trip over a node's or a server's links, or on each sync of a coordinator's disk.
@@ -29,7 +31,7 @@ impl Slowness {
     fn after(self, elapsed: Nanos) -> Nanos {
         match self.course {
             _ if elapsed >= self.span => 0,
-            Course::Steady => self.delay,
+            Course::Steady | Course::AmongNodes => self.delay,
             Course::Rising => (self.delay as f64 * elapsed as f64 / self.span as f64) as Nanos,
             Course::Wavering(half) if (elapsed / half).is_multiple_of(2) => self.delay,
             Course::Wavering(_) => 0,
@@ -47,22 +49,25 @@ impl World {
         self.tally_late_nodes(&[]);
     }
 
-    fn delay_of(&self, host: Host) -> Nanos {
-        let own = self.faults.slow.iter().filter(|(slow, ..)| *slow == host);
+    fn delay_of(&self, host: Host, is_among_nodes: bool) -> Nanos {
+        let applies = |it: &Slowness| is_among_nodes || !matches!(it.course, Course::AmongNodes);
+        let own = self.faults.slow.iter().filter(|(slow, _, it)| *slow == host && applies(it));
         own.map(|(_, from, slowness)| slowness.after(self.now() - from)).sum()
     }
 
     /// What slowness adds to a packet's way between two hosts.
     pub(crate) fn detour(&self, ends: [Host; 2]) -> Nanos {
         let linked = ends.into_iter().filter(|host| !matches!(host, Host::Coordinator(_)));
-        linked.map(|host| self.delay_of(host) / 2).sum()
+        let is_among_nodes = matches!(ends, [Host::Node(_), Host::Node(_)]);
+        linked.map(|host| self.delay_of(host, is_among_nodes) / 2).sum()
     }
 
     /// What slowness adds to a sync of the slowest disk that the running majority needs.
     pub(crate) fn majority_sync(&self) -> Nanos {
         let all = (0..self.coordinators.len()).map(Host::Coordinator);
-        let mut delays =
-            Vec::from_iter(all.filter(|it| self.is_running(*it)).map(|it| self.delay_of(it)));
+        let mut delays = Vec::from_iter(
+            all.filter(|it| self.is_running(*it)).map(|it| self.delay_of(it, false)),
+        );
         delays.sort_unstable();
         delays.get(self.coordinators.len() / 2).copied().unwrap_or_default()
     }
