@@ -83,6 +83,8 @@ pub struct Kept {
     pub clock: u64,
     /// When all ids up to the block's may be forgotten, those in gaps too.
     pub ids_until: u64,
+    /// Its gap lies between no two changes of one key.
+    pub is_unbroken: bool,
 }
 
 impl Block {
@@ -91,6 +93,7 @@ impl Block {
         self.kept.unwrap_or(Kept {
             since: now.whole_since.version,
             clock: 0,
+            is_unbroken: false,
             ids_until: LEAST_SPAN,
         })
     }

@@ -80,7 +80,7 @@ impl Recent {
             recent.add(&block);
             if block.follows_gap && standing.clock < kept.ids_until {
                 recent.gaps.push(Stamp { cluster, version: kept.since });
-                recent.trails.values_mut().for_each(Trail::meet_gap);
+                recent.trails.values_mut().filter(|_| !kept.is_unbroken).for_each(Trail::meet_gap);
             }
         }
         Ok(recent)

@@ -18,11 +18,11 @@ use hotshard_format::time::Moment;
 use hotshard_link::{clock, random};
 use hotshard_map::Guard;
 use hotshard_metrics::{Samples, Subject};
-use hotshard_node::{Beginning, Delivery, Follower, Keeper};
+use hotshard_node::{Beginning, Delivery, Follower, Hole, Keeper};
 use parking_lot::Mutex;
 
 use crate::Selection;
-use crate::feed::{Block, Reader, Retention, Writer};
+use crate::feed::{Block, Kept, Reader, Retention, Writer};
 use crate::scan::{Need, Scan};
 use crate::standing::Timing;
 use crate::values::{Present, Stamp, Values};
@@ -249,7 +249,8 @@ impl Parts<'_> {
         timing.advance(&mut head.standing, guarded, complete);
         let least = Until::after(delivery.uptime, Duration::ZERO).as_expiry();
         let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(least.0)));
-        let kept = Some(head.standing.keep(left, follows_gap));
+        let is_unbroken = begins == Some(Beginning::After(Hole::Possible));
+        let kept = Some(Kept { is_unbroken, ..head.standing.keep(left, follows_gap) });
         let block = Block { cluster, time: now.wall, follows_gap, pages, kept };
         writer.commit(block, self.retention, folded)?;
 

@@ -77,7 +77,7 @@ impl Standing {
         let is_new_cluster = since.cluster != self.whole_since.cluster;
         self.has_lapsed = match how {
             _ if is_new_cluster && is_awaited => self.has_lapsed(scanned),
-            Beginning::After(Hole::Fresh) => self.has_lapsed(scanned),
+            Beginning::After(Hole::Possible | Hole::Fresh) => self.has_lapsed(scanned),
             Beginning::First => false,
             Beginning::Late | Beginning::After(Hole::Aged) => true,
         };
@@ -97,7 +97,12 @@ impl Standing {
         if left.is_some() || follows_gap {
             self.ids_until = self.ids_until.max(self.clock + self.span);
         }
-        Kept { since: self.whole_since.version, clock: self.clock, ids_until: self.ids_until }
+        Kept {
+            since: self.whole_since.version,
+            clock: self.clock,
+            ids_until: self.ids_until,
+            is_unbroken: false,
+        }
     }
 
     /// The values have changes whose blocks are gone.

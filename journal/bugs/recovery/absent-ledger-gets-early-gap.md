@@ -14,12 +14,16 @@ Room is counted in whole segments, and other streams filled those that had pages
 
 ## The fix
 
-Other streams take the feed's segment last, and the feed claims one as soon as it has none. Retained segments get twins while the pool has ample room, and count in `under_replicated` until then.
+Other streams take the feed's segment last, and the feed claims one as soon as it has none. While a ledger is away, it keeps up to three, so that avoiding a late server costs no further segment. Retained segments get twins while the pool has ample room, and count in `under_replicated` until then.
 
 ## The test
 
-The last two tests in `tools/sim/tests/simulate/feed.rs`.
+`what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers` in `tools/sim/tests/simulate/feed.rs`, and `no_other_stream_fills_the_segment_that_an_absent_ledger_holds` in `crates/node/src/steward/log/segments.rs`.
 
 ## The cost
 
-A repair may copy up to an eighth of the pool more.
+A repair may copy up to an eighth of the pool more. A steward may have two more open segments while a ledger is away. Streams still share when there is no spare segment.
+
+## What was not enough
+
+With one segment for the feed, as in commit 043273c5, the gap came after 69 s in place of 35 s.

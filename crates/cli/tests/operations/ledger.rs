@@ -132,14 +132,16 @@ fn each_pipelined_write_of_one_key_has_its_own_line() {
 }
 
 fn spend_9000_times(local: &Local) {
+    spend_many_times(local, "budget:busy", 9000);
+}
+
+fn spend_many_times(local: &Local, key: &str, count: u32) {
     let store = local.embed();
-    for first in (0..9000).step_by(1000) {
+    for first in (0..count).step_by(1000) {
         let spend =
             |nth: u32| Write::SpendOnce { amount: 1, id: WriteId::new(nth.to_string()).unwrap() };
         let list = Write::Atomic((first..first + 1000).map(spend).collect());
-        eventually("the spends are taken", || {
-            store.write("budget:busy", list.clone()).wait().is_ok()
-        });
+        eventually("the spends are taken", || store.write(key, list.clone()).wait().is_ok());
     }
     store.leave(crate::support::PATIENCE);
 }

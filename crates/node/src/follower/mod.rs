@@ -42,6 +42,8 @@ pub enum Gap {
 /// Pages that went with both replicas of their segment. Those after them are still taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hole {
+    /// Their steward lives, and appends them again. If any stay missing, another hole comes before its later ones.
+    Possible,
     /// None is known to have been there for a second.
     Fresh,
     /// The ledger was behind.
@@ -264,7 +266,9 @@ impl Follower {
         for (topic, border) in ctx.map.feed.items_for(self.position.id) {
             let source =
                 self.sources.entry(topic.writer).or_insert_with(|| source_of(topic.writer));
-            border.into_iter().for_each(|border| source.note_border(border));
+            border
+                .into_iter()
+                .for_each(|border| source.note_border(border, self.lossy.contains(&topic.writer)));
             if let Some(segment) = topic.segment {
                 let new = || {
                     Tracker::new(Address { segment, born: topic.version, offset: 0 }, self.complete)

@@ -21,8 +21,8 @@ const SEGMENTS_AT_ONCE: usize = 3;
 /// For how long a page is sought that must be in the log. Its segment may not be listed yet, or its only
 /// replica may be on a silent server.
 const SEEK_FOR: Duration = Duration::from_secs(15);
-/// The same, where a lost segment explains it.
-const SEEK_LOST_FOR: Duration = Duration::from_millis(500);
+/// The same, where a lost segment explains it. Its steward may yet append it again.
+const SEEK_LOST_FOR: Duration = Duration::from_secs(2);
 
 struct Waiting {
     segment: Topic,
@@ -59,14 +59,14 @@ impl Source {
         Self { since, next, ..Self::default() }
     }
 
-    pub fn note_border(&mut self, border: Border) {
+    /// A log that has ended may have had further pages, if its steward `is_lossy`.
+    pub fn note_border(&mut self, border: Border, is_lossy: bool) {
+        let may_hide = border == Border::Lost || is_lossy && matches!(border, Border::End(_));
+        self.hole = self.hole.max((may_hide && self.end.is_none()).then_some(Hole::Fresh));
         let progress = match border {
             Border::Move(progress) => progress,
             Border::End(progress) => *self.end.insert(progress),
-            Border::Lost => {
-                self.hole = self.hole.max(self.end.is_none().then_some(Hole::Fresh));
-                *self.end.insert(self.known)
-            }
+            Border::Lost => *self.end.insert(self.known),
         };
         self.known = self.known.max(progress);
         self.committed = self.committed.max(progress.committed);
@@ -86,7 +86,8 @@ impl Source {
                 let is_unread =
                     |aged: &Progress| !self.has_reached(*aged) && tracker.pages < aged.pages;
                 let was_behind = ctx.map.feed.aged.get(topic).is_some_and(is_unread);
-                self.hole = self.hole.max(Some(if was_behind { Hole::Aged } else { Hole::Fresh }));
+                let least = if self.end.is_some() { Hole::Fresh } else { Hole::Possible };
+                self.hole = self.hole.max(Some(if was_behind { Hole::Aged } else { least }));
                 tracker.give_up();
                 continue;
             }

@@ -115,21 +115,16 @@ fn a_backlog_is_taken_in_few_deliveries() {
 
 #[test]
 fn what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers() {
-    assert_passes(9, |seed| {
+    assert_passes(3, |seed| {
         let mut plan = away_while_cleaning(seed);
-        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(12_000))])];
-        let lose = |(nth, time)| at(time, server(nth), &[(0, server(nth), crash(100))]);
-        plan.scenes.extend([(seed as usize % 3, 2500), ((seed as usize + 1) % 3, 9000)].map(lose));
-        plan
-    });
-}
-
-#[test]
-fn other_keys_take_none_of_the_room_that_is_kept_for_a_ledger() {
-    assert_passes(2, |seed| {
-        let mut plan = away_while_cleaning(seed);
-        plan.load.span = 20_000 * MILLI;
-        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(19_900))])];
+        (plan.setup.ledger, plan.setup.region_bytes) =
+            (Some(("k19", Gaps::Forbidden)), 500 * SEGMENT);
+        plan.load.span = 12_000 * MILLI;
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(11_900))])];
+        for (nth, time) in [(seed, 7000), (seed + 1, 10_500)] {
+            let lost = server(nth as usize % 3);
+            plan.scenes.push(at(time, lost, &[(0, lost, crash(100))]));
+        }
         plan
     });
 }

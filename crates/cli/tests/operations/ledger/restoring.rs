@@ -171,17 +171,23 @@ fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
     write(&local, &["SET budget:0 9"]);
     tail(&local, "ledger-0", 1);
     local.cluster.kill(Role::Ledger, 0).unwrap();
+    let written = Instant::now();
     write(&local, &["SET budget:0 8"]);
     (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
+    let was_young = written.elapsed().as_secs() == 0;
     (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
     succeeds(&mut local.command("accept-loss"));
     local.wait_serving();
     write(&local, &["SET budget:0 7", "DEL budget:0"]);
     local.cluster.restart(Role::Ledger, 0).unwrap();
     settle(&local);
-    let ops = Vec::from_iter(tail(&local, "ledger-0", 1).into_iter().map(|it| it["op"].clone()));
-    assert_eq!(ops[0], "gap");
-    assert!(ops.iter().filter(|op| *op != "gap").eq(["set", "delete"].iter()), "{ops:?}");
+    let mut lines = tail(&local, "ledger-0", 1);
+    assert_eq!(lines[0]["op"], "gap");
+    // A steward that lives on appends the pages of its last second again.
+    let is_rescued = was_young && local.json("status")["evictions"] == 1;
+    assert!(!is_rescued || lines.iter().any(|line| line["value"] == "8"), "{lines:?}");
+    lines.retain(|line| line["op"] != "gap" && line["value"] != "8");
+    assert!(lines.iter().map(|line| &line["op"]).eq(["set", "delete"].iter()), "{lines:?}");
 }
 
 #[test]
@@ -209,4 +215,20 @@ fn the_lag_outlasts_a_restart() {
         let away = killed.elapsed().as_secs_f64();
         lag(&local).inspect(|lag| assert!(*lag >= away, "{lag} after {away} s")).is_some()
     });
+}
+
+#[test]
+fn a_key_whose_ids_do_not_fit_is_restored_and_refuses_them() {
+    let old = with_ledger();
+    write(&old, &["SET budget:0 200000"]);
+    super::spend_many_times(&old, "budget:0", 150_000);
+    write(&old, &["SET budget:1 9"]);
+    settle(&old);
+    let Local { cluster, dir } = old;
+    drop(cluster);
+    let new = Local::with(|spec| spec.node_memory = 1 << 20);
+    succeeds(new.command("restore").arg(dir.path().join("ledger-0")));
+    assert!(is_refused_as_lost(&mut new.redis(0), "HS.SPEND budget:0 1 149999"));
+    write(&new, &["HS.SPEND budget:1 1 new"]);
+    assert_eq!(budgets(&new), [Some(50_000), Some(8)]);
 }

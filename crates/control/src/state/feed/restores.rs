@@ -127,3 +127,53 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use hotshard_map::Run;
+
+    use super::*;
+    use crate::state::tests::with_servers;
+
+    /// Its ledger has left the map, and then a loss was accepted.
+    fn after_loss() -> State {
+        let mut state = with_servers(3);
+        state.adopt(Rules::LATEST);
+        state.note_kept(vec![b"k".into()]);
+        state.note_forfeit();
+        state
+    }
+
+    fn begin(state: &mut State, id: u64, guard: Guard) {
+        let keys =
+            Selection { prefixes: vec![b"k".into()], part: (NonZeroU32::MIN, NonZeroU32::MIN) };
+        let run = Run { id, keys, folder: 0, guard, has_ended: false };
+        state.restore_step(RestoreStep::Begin(run, state.map.feed.restores.guarded));
+    }
+
+    #[test]
+    fn only_the_last_run_since_a_loss_can_end_the_guard() {
+        let mut state = after_loss();
+        begin(&mut state, 1, Guard::Lost);
+        state.note_forfeit();
+        assert!(!state.map.feed.restores.is_restoring(1, b"key"));
+        begin(&mut state, 2, Guard::Lost);
+        begin(&mut state, 3, Guard::Lost);
+        for (id, guard) in [(1, Some(Guard::Lost)), (2, Some(Guard::Lost)), (3, None)] {
+            state.restore_step(RestoreStep::End(id));
+            assert_eq!(state.map.feed.restores.guard(b"key"), guard);
+            assert!(!state.map.feed.restores.is_restoring(id, b"key"));
+        }
+    }
+
+    #[test]
+    fn keys_that_are_half_replaced_stay_closed_through_a_loss() {
+        let mut state = after_loss();
+        begin(&mut state, 1, Guard::Replaced);
+        state.note_forfeit();
+        state.restore_step(RestoreStep::End(1));
+        assert_eq!(state.map.feed.restores.guard(b"key"), Some(Guard::Replaced));
+    }
+}

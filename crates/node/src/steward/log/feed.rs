@@ -18,7 +18,7 @@ use crate::pace::Every;
 /// After this long with no page, a batch is written just to say that the last ones count.
 const LULL: Duration = Duration::from_millis(20);
 /// A ledger that is not behind has read a page after this time. The map then hears of it, at most twice as often.
-const AGED: Duration = Duration::from_secs(1);
+pub const AGED: Duration = Duration::from_secs(1);
 
 /// Pages that went to one segment at about one time.
 struct Stretch {
@@ -123,16 +123,24 @@ impl Log {
             [Stream::Feed, stream].map(|it| BatchNumber(first + self.open.open(it).1));
         let (builder, feeder) = (&mut self.open.open(Stream::Feed).0.builder, &mut self.feeder);
         let (version, time) = (ctx.map.version, ctx.wall.0);
+        let mut add = |part| {
+            let entry = Entry::Feed(part);
+            builder.entry(&entry);
+            self.last_pages.add(own, entry);
+        };
         if feeder.last.replace((own, version)) != Some((own, version)) {
-            builder.entry(&Entry::Feed(Part::Page { before, version, time }));
+            add(Part::Page { before, version, time });
             (feeder.pages, feeder.told) = (feeder.pages + 1, (self.committed, ctx.now));
         }
-        builder.entry(&Entry::Feed(Part::Group(of_record, group)));
+        add(Part::Group(of_record, group));
         feeder.noted = feeder.noted.max(of_record.next());
     }
 
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
         self.feeder.tell_aged(ctx, self.committed);
+        if let Some(batch) = self.rescue_pages(ctx) {
+            self.feeder.noted = self.feeder.noted.max(batch.next());
+        }
         let ((told, at), committed) = (self.feeder.told, self.committed);
         if told < self.feeder.noted.min(committed)
             && ctx.now >= at + LULL

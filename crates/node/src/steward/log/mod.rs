@@ -14,6 +14,7 @@ mod first_footers;
 mod footers;
 mod growth;
 pub mod inventory;
+mod last_pages;
 mod missed;
 mod progress;
 pub mod segments;
@@ -120,6 +121,7 @@ pub struct Log {
     /// How many more bytes may be logged. An append is never abandoned, so a batch that the segments
     /// have no room for holds up all later ones, the cleaner's too.
     credit: usize,
+    last_pages: last_pages::LastPages,
     /// The same for missed changes. They finish batches, so they do not wait for that.
     room: usize,
     pub trim: BatchNumber,
@@ -320,6 +322,7 @@ impl Log {
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
             if closed.stream == Stream::Feed {
                 self.feeder.placed(ctx, address);
+                self.last_pages.placed(number, address, ctx.now);
             }
             closed.retry_at = ctx.now + retry_pause(closed.attempt);
             closed.awaited = replicas.iter().map(|replica| replica.server).collect();

@@ -253,6 +253,14 @@ impl Segments {
         taking.map(|open| open.room(ctx)).max().unwrap_or(0)
     }
 
+    /// The same, among those whose servers are both healthy.
+    pub fn healthy_room(&self, ctx: &Context) -> usize {
+        let is_fit = |open: &&Open| {
+            open.takes_appends() && open.replicas.iter().all(|it| ctx.pool.is_healthy(it.server))
+        };
+        self.open.iter().filter(is_fit).map(|open| open.room(ctx)).max().unwrap_or(0)
+    }
+
     /// Notes that a batch of this length waits for room.
     pub fn want(&mut self, length: usize) {
         (self.wanted, self.stale) = (self.wanted.max(length), true);
@@ -423,4 +431,40 @@ pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
 /// The bytes that the pool holds, with two replicas of each.
 pub fn capacity(map: &Map) -> u64 {
     map.servers.values().map(|server| server.region_bytes).sum::<u64>() / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{Incarnation, LedgerId};
+    use hotshard_map::{Change, Ledger, Segment};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn no_other_stream_fills_the_segment_that_an_absent_ledger_holds() {
+        let (mut ctx, mut segments) = (Context::new(Config::for_tests()), Segments::default());
+        ctx.map.settings.segment_bytes = 1 << 20;
+        let (prefixes, since, has_past, stored) = Default::default();
+        ctx.map.feed.ledgers.insert(
+            LedgerId(1),
+            Ledger { prefixes, node: Incarnation(9), since, has_past, stored },
+        );
+        for id in [0, 1].map(SegmentId) {
+            let row = Segment {
+                born: MapVersion(0),
+                replicas: Extents::default(),
+                state: SegmentState::Open(ctx.me),
+            };
+            ctx.map.change(Change::Segment(id, Some(row)));
+            segments.follow(&ctx, id);
+        }
+        segments.open.iter_mut().for_each(|open| open.first_footers = None);
+        let mut place =
+            |stream| segments.place(&ctx, (BatchNumber(0), stream), 64, false).unwrap().0.segment;
+        let others = [Stream::New, Stream::Hot, Stream::Moved];
+        let (before, of_feed) = (others.map(&mut place), place(Stream::Feed));
+        assert!(before.contains(&of_feed) && !others.map(&mut place).contains(&of_feed));
+        assert_eq!(place(Stream::Feed), of_feed);
+    }
 }
