@@ -35,6 +35,8 @@ struct Holder {
     has_seen: MapVersion,
     /// The other coordinators whose last grant to it has run out.
     expired_at: BTreeSet<u64>,
+    /// By their ids: when each other coordinator last said that it hears this member, or else when that joined.
+    heard_at: Vec<Awake>,
 }
 
 #[derive(Debug)]
@@ -88,6 +90,7 @@ impl Leases {
                 settled: MapVersion(0),
                 has_seen: MapVersion(0),
                 expired_at: BTreeSet::new(),
+                heard_at: vec![awake; self.voters.into()],
             });
         }
     }
@@ -140,6 +143,9 @@ impl Leases {
             if let Some(holder) = self.holders.get_mut(id) {
                 holder.expired_at.insert(gossip.from);
             }
+        }
+        for id in &gossip.heard {
+            self.holders.entry(*id).and_modify(|it| it.heard_at[gossip.from as usize] = awake);
         }
         self.opinions.insert(gossip.from, (awake, gossip));
     }
@@ -231,6 +237,14 @@ impl Leases {
     /// Whether this coordinator is granting the member leases.
     pub fn hears(&self, id: Incarnation, awake: Awake) -> bool {
         self.caught_up && self.renewed_within(id, SUSPECT, awake)
+    }
+
+    /// Whether a coordinator has granted the member nothing for longer than a busy moment explains.
+    pub fn is_cut_from(&self, id: Incarnation, coordinator: usize, awake: Awake) -> bool {
+        match coordinator as u64 == self.id {
+            true => !self.renewed_within(id, MASS_SILENCE, awake),
+            false => awake - self.holders[&id].heard_at[coordinator] > MASS_SILENCE,
+        }
     }
 
     /// How many nodes renew here, those that have yet to join included. A link that heals may deliver

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use hotshard_format::ids::ServerId;
 use hotshard_map::Rack;
 
-use crate::Status;
 use crate::leader::{Leader, View};
 use crate::state::rack_domain;
+use crate::{NodeStatus, Status};
 
 /// Empty only if it would. A process with no label may be in any rack.
 pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String> {
@@ -28,8 +28,11 @@ pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Ve
     );
     let mut advice = Vec::from_iter(for_placement(status, view, leader));
     for rack in racks {
-        let lacks =
-            [for_pool(rack, view, leader), for_coordinators(rack, view), for_nodes(rack, status)];
+        let lacks = [
+            for_pool(rack, view, leader),
+            for_coordinators(rack, view).or_else(|| for_leases(rack, status, view)),
+            for_nodes(rack, status),
+        ];
         advice
             .extend(lacks.into_iter().flatten().map(|lack| format!("without rack {rack}, {lack}")));
     }
@@ -78,6 +81,22 @@ fn for_coordinators(rack: Rack, view: View) -> Option<String> {
     (2 * left <= all.len()).then(|| {
         "no majority of coordinators is known to be left; run them all, each with --rack, in at least three racks".to_owned()
     })
+}
+
+/// A coordinator that answers the leader may still be of no use to a node.
+fn for_leases(rack: Rack, status: &Status, view: View) -> Option<String> {
+    let has_majority = |node: &NodeStatus| {
+        let left = view
+            .coordinator_racks
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.is_some_and(|it| it != rack));
+        left.filter(|(id, _)| !view.leases.is_cut_from(node.incarnation, *id, view.awake)).count()
+            >= view.leases.majority()
+    };
+    let mut left = status.node_list.iter().filter(|node| node.alive && node.rack != Some(rack));
+    let address = left.find(|node| !has_majority(node))?.address.escape_debug();
+    Some(format!("node {address} would reach no majority of coordinators; mend its links to them"))
 }
 
 fn for_nodes(rack: Rack, status: &Status) -> Option<String> {

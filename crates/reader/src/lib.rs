@@ -33,6 +33,7 @@ mod reader;
 mod routes;
 mod spills;
 mod steps;
+mod suspects;
 mod version;
 mod waiting;
 
@@ -45,5 +46,6 @@ pub use parcels::ParcelId;
 pub use reader::{Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};
 #[doc(hidden)]
+pub use suspects::Suspects;
 pub use version::Version;
 pub use waiting::SHALLOW;

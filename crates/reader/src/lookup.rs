@@ -29,7 +29,7 @@ use crate::lookups::LARGE;
 use crate::parcels::{NOWHERE, Parcels, Step};
 use crate::routes::Routes;
 use crate::spills::Spills;
-use crate::{Copies, Host, Version};
+use crate::{Copies, Host, Suspects, Version};
 
 /// What all keys' steps share.
 pub(crate) struct Means {
@@ -38,6 +38,7 @@ pub(crate) struct Means {
     pub routes: Routes,
     pub copies: Copies,
     pub spills: Spills,
+    pub suspects: Suspects,
     pub bypassed: bypass::Bypassed,
     /// The host's, as of the last round.
     pub window: usize,
@@ -107,7 +108,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     #[inline(always)]
     pub fn home_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
         let tag = self.key.of.tag();
-        match self.row.checks.search(tag, [self.row.geometry()?.home(tag)], bytes)? {
+        match self.checked(self.row.checks.search(tag, [self.row.geometry()?.home(tag)], bytes))? {
             Search::Hit(position, slot) => self.seen(server, position, slot),
             Search::Miss { newest } => {
                 self.missed(server, newest);
@@ -123,7 +124,11 @@ impl<'a, H: Host> Lookup<'a, H> {
 
     pub fn overflow_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
         let tag = self.key.of.tag();
-        match self.row.checks.search(tag, self.row.geometry()?.overflow(tag), bytes)? {
+        match self.checked(self.row.checks.search(
+            tag,
+            self.row.geometry()?.overflow(tag),
+            bytes,
+        ))? {
             Search::Hit(position, slot) => {
                 self.means.spills.surprised(self.atlas, self.key.of);
                 return self.seen(server, position, slot);
@@ -136,7 +141,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     }
 
     pub fn all_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
-        match self.row.checks.search(self.key.of.tag(), self.all_buckets()?, bytes)? {
+        match self.checked(self.row.checks.search(self.key.of.tag(), self.all_buckets()?, bytes))? {
             Search::Hit(position, slot) => return self.seen(server, position, slot),
             Search::Miss { newest } => self.missed(server, newest),
         }
@@ -145,12 +150,24 @@ impl<'a, H: Host> Lookup<'a, H> {
 
     #[inline(always)]
     pub fn cell_read(mut self, server: ServerId, position: u32, bytes: &[u8]) -> Option<()> {
-        let slot = self.row.checks.slot(position, bytes.first_chunk()?)?;
+        let slot = self.checked(self.row.checks.slot(position, bytes.first_chunk()?))?;
         if slot.tag() == self.key.of.tag() && slot.is_visible() {
             return self.in_table(server, position, slot);
         }
         self.means.copies.of(self.key).into_iter().for_each(|copy| copy.forget_position());
         self.read_home()
+    }
+
+    /// Passes on what a table's bytes have given, and notes if they have failed their checks.
+    #[inline(always)]
+    fn checked<T>(&mut self, found: Option<T>) -> Option<T> {
+        if found.is_none() {
+            let (map, shard) = (self.host.map(), self.key.of.shard());
+            if map.shards[shard.index()].is_same_since(self.batch.asked) {
+                self.means.suspects.tables.insert(shard);
+            }
+        }
+        found
     }
 
     #[inline(always)]
@@ -199,7 +216,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     }
 
     /// Unless its slot is known to be the key's only one, it takes the whole record from the pool to show that.
-    /// If a slot has no proof and its record is lost, its key may get a second.
+    /// If a slot had no proof and its record was lost, an earlier release may have given its key a second.
     #[inline(always)]
     fn fetch(mut self, at: Address, length: u32, is_only: bool) -> Option<()> {
         self.key = if is_only { self.key } else { self.key.with_way(None) };
@@ -243,8 +260,13 @@ impl<'a, H: Host> Lookup<'a, H> {
     #[inline(always)]
     pub fn record_read(self, at: Address, bytes: &[u8]) -> Option<()> {
         let Some(record) = Record::decode(bytes, at, self.host.checksums()) else {
-            let (start, length) = Record::decode_start(bytes, at, self.host.checksums())?;
-            (bytes.len() == Record::start_length(start.key)).then_some(())?;
+            let start = Record::decode_start(bytes, at, self.host.checksums());
+            let Some((start, length)) =
+                start.filter(|it| bytes.len() == Record::start_length(it.0.key))
+            else {
+                self.means.suspects.records.push((at, bytes.len() as u32));
+                return None;
+            };
             return self.batch.answer_length(self.host, self.key.part(), start, length);
         };
         self.batch.answer(self.host, self.key.part(), record)?;

@@ -13,7 +13,7 @@ use crate::routes::Routes;
 use crate::spills::Spills;
 use crate::steps::Steps;
 use crate::waiting::{SHALLOW, Waiter, Waiting};
-use crate::{Copies, Heat, Host, Lookups, Pace, ParcelId, Route};
+use crate::{Copies, Heat, Host, Lookups, Pace, ParcelId, Route, Suspects};
 
 /// The bytes of large values that copies give in one round.
 const MOST_COPIED: usize = 8 << 20;
@@ -98,6 +98,7 @@ impl Reader {
                 routes,
                 copies,
                 spills: Spills::new(memory_budget),
+                suspects: Suspects::default(),
                 bypassed,
                 window: usize::MAX,
                 may_copy: 0,
@@ -149,6 +150,11 @@ impl Reader {
     /// While it `holds`, no key begins.
     pub fn hold_back(&mut self, holds: bool) {
         self.waiting.hold_back(holds);
+    }
+
+    /// What has failed a check since this was last called, if anything has.
+    pub fn take_suspects(&mut self) -> Option<Suspects> {
+        (!self.means.suspects.is_empty()).then(|| std::mem::take(&mut self.means.suspects))
     }
 
     pub fn copies(&self) -> &Copies {

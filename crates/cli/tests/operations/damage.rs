@@ -263,3 +263,25 @@ fn a_mend_undoes_no_put_over_a_damaged_budget() {
     assert_eq!([0, 1].map(|node| local.redis(node).get("budget")), [Ok(7), Ok(7)]);
     assert_eq!((redis.del("budget"), redis.get("budget")), (Ok(1), Ok(None::<String>)));
 }
+
+/// The steward answers from its cache when a lookup is referred to it.
+#[test]
+fn a_hot_record_that_only_lookups_read_is_mended() {
+    let local = two_servers();
+    let mut redis = local.redis(0);
+    let () = redis.set("budget", "is read very often").unwrap();
+    for _ in 0..300 {
+        redis::cmd("SET").arg(("budget", "is read very often", "GET")).exec(&mut redis).unwrap();
+    }
+    let () = redis.set("budget", "is the last value").unwrap();
+    assert!(damage(&local, 0, "is the last value"));
+    eventually("it is mended", || {
+        // These have no copies yet.
+        for reader in [(); 2].map(|()| local.embed()) {
+            _ = reader.get("budget").wait();
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            reader.leave(crate::support::PATIENCE);
+        }
+        memchr::memmem::find(&read_region(&local, 0), b"is the last value").is_some()
+    });
+}

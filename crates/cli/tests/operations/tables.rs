@@ -1,5 +1,6 @@
 //! Slots whose bytes change in a memory server's RAM.
 
+use hotshard_client::{Config, REQUEST_LIMIT, Route, Store, Tuning};
 use hotshard_cluster::{Role, Signal, Spec};
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::footer::FOOTER;
@@ -569,6 +570,29 @@ fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
             let read = client.get_connection().and_then(|mut it| it.get::<_, Vec<u8>>(key));
             assert_ne!(read.as_ref().err().and_then(|it| it.code()), Some("DATALOSS"));
             read.is_ok_and(|read| read == *value)
+        });
+    }
+}
+
+/// An owner answers from its memory, and another steward from the first table, so neither meets it all.
+#[test]
+fn damage_that_only_lookups_meet_is_mended() {
+    for policy in ["static", "pooled"] {
+        let local = cluster(policy);
+        let content = local.fill(500);
+        let (cells, used) = table_at_rest(&local, content.len());
+        let tuning = Tuning { route: Route::Table, ..Tuning::default() };
+        let config = Config {
+            no_shards: true,
+            tuning,
+            ..Config::new(local.cluster.manifest().coordinators())
+        };
+        // Nodes in neighbouring seats read different tables.
+        let readers = [(); 2].map(|()| Store::join(config.clone()).unwrap());
+        flip(&local, 1, used.iter().map(|&at| (at, cells[at])));
+        eventually("the table is mended", || {
+            readers.iter().for_each(|it| _ = it.get_many(content.keys(), REQUEST_LIMIT).wait());
+            table(&local, 1) == cells
         });
     }
 }

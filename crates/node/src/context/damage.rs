@@ -9,10 +9,12 @@ use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_map::{Extent, Mark, Place, Proposal};
+use hotshard_reader::Suspects;
 use rustc_hash::FxHashMap;
 
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::context::mend::Checkups;
 use crate::pace::Every;
 
 /// The most damaged records that are remembered. One that is forgotten is just read again.
@@ -34,6 +36,7 @@ pub struct Damage {
     doubtful: BTreeSet<ShardId>,
     /// The shards in which this node has seen damage since it last began to go over their tables.
     pub unmended: BTreeSet<ShardId>,
+    pub(super) checkups: Checkups,
     reporting: Every,
     needing: Every,
     warning: Every,
@@ -132,6 +135,17 @@ impl Context {
         self.damage.doubtful.insert(shard);
         self.damage.unmended.insert(shard);
         self.report_damage();
+    }
+
+    /// Has what a lookup could not read compared with its other replica.
+    #[cold]
+    pub fn look_into(&mut self, Suspects { tables, records }: Suspects) {
+        // A lookup fails at a slot that is not yet written, or is known to be lost, as it does at a damaged one.
+        let is_news =
+            |&id: &ShardId| self.map.is_written(id) && !self.map.is_marked(Mark::LostSlots(id));
+        self.damage.doubtful.extend(tables.into_iter().filter(is_news));
+        let room = REMEMBERED.saturating_sub(self.damage.checkups.waiting.len());
+        self.damage.checkups.waiting.extend(records.into_iter().take(room));
     }
 
     /// Tells the coordinators of damage, again and again until the map shows it.

@@ -2,12 +2,71 @@
 
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::ServerId;
+use hotshard_format::record::Record;
+use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::context::purpose::Purpose;
+use crate::context::tokens::Reply;
+
+/// No further suspect is read while this many bytes are on their way.
+const CHECKUP_BYTES: u32 = 64 << 10;
+
+/// The records that have failed a lookup's check, and whose replicas are to be compared.
+#[derive(Default)]
+pub struct Checkups {
+    /// With their lengths.
+    pub waiting: FxHashMap<Address, u32>,
+    reading: Vec<(Address, Vec<(ServerId, Reply)>)>,
+}
 
 impl Context {
+    /// Mends the suspects that have been read, and then reads some more.
+    pub fn check_suspects(&mut self) {
+        // The reads of a life that has ended get no replies.
+        if !self.holds_lease() {
+            return self.damage.checkups.reading.clear();
+        }
+        let mut replies = self.damage.checkups.reading.iter().flat_map(|(_, replies)| replies);
+        if replies.any(|(_, reply)| reply.get().is_none()) {
+            return;
+        }
+        for (at, replies) in std::mem::take(&mut self.damage.checkups.reading) {
+            let records = Vec::from_iter(replies.iter().filter_map(|(server, reply)| {
+                let bytes = reply.get().filter(|bytes| !bytes.is_empty())?;
+                Some((
+                    *server,
+                    Record::decode(bytes, at, &self.checksums).map(|it| &bytes[..it.length()]),
+                ))
+            }));
+            let Some(good) = records.iter().find_map(|(_, record)| *record) else { continue };
+            let bad = records.iter().filter(|(_, record)| record.is_none());
+            bad.for_each(|(server, _)| self.mend(*server, at, good));
+        }
+        let mut bytes = 0;
+        while bytes < CHECKUP_BYTES
+            && let Some((at, length)) =
+                { self.damage.checkups.waiting.extract_if(|_, _| true).next() }
+        {
+            bytes += length;
+            let replicas = self.map.segment(at.segment).map(|row| row.replicas.clone());
+            let replies = Vec::from_iter(replicas.into_iter().flatten().filter_map(
+                |Extent { server, .. }| {
+                    let offset = self
+                        .replica_offset(server, at)
+                        .filter(|_| !self.map.owes(at.segment, server))?;
+                    let (read, reply) = (Verb::Read { offset, length }, Reply::default());
+                    self.pool
+                        .send(server, &[read], Purpose::Log(reply.clone()))
+                        .then_some((server, reply))
+                },
+            ));
+            self.damage.checkups.reading.push((at, replies));
+        }
+    }
+
     /// Where `at` lies on this server, while that memory is certain to be the segment's.
     ///
     /// An extent is used again only when every member has confirmed a map without it and has no
@@ -32,7 +91,7 @@ impl Context {
 #[cfg(test)]
 mod tests {
     use hotshard_format::ids::{MapVersion, SegmentId};
-    use hotshard_map::{Change, Extent, Segment, SegmentState};
+    use hotshard_map::{Change, Segment, SegmentState};
 
     use super::*;
     use crate::Config;

@@ -327,6 +327,7 @@ impl Node {
         self.life.sweeper.poll(ctx);
         self.life.recoverer.foresee(ctx);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
+        ctx.check_suspects();
         if ctx.is_member() {
             ctx.report_damage();
         }

@@ -165,6 +165,9 @@ impl Node {
         let pool = &self.ctx.pool;
         self.reader.hold_back(pool.is_congested(self.ctx.now) && pool.has_long_queues());
         self.reader.poll(&self.ctx);
+        if let Some(suspects) = self.reader.take_suspects() {
+            self.ctx.look_into(suspects);
+        }
         let Tally { by_copies, by_tables, by_owners, referred, repeated } =
             std::mem::take(&mut self.reader.tally);
         let counters = &mut self.ctx.counters;

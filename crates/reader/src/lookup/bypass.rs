@@ -107,7 +107,7 @@ impl<'a, H: Host> Lookup<'a, H> {
         (position, is_second): (u32, bool),
         bytes: &[u8],
     ) -> Option<()> {
-        let slot = self.row.checks.slot(position, bytes.first_chunk()?)?;
+        let slot = self.checked(self.row.checks.slot(position, bytes.first_chunk()?))?;
         let is_own = slot.tag() == self.key.of.tag() && slot.is_visible();
         (is_own && self.shard().is_same_since(self.batch.asked)).then_some(())?;
         let other = std::mem::take(&mut self.own_claim().version);
