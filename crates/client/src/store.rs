@@ -12,12 +12,16 @@ use hotshard_node::{self as node, Mirror, Node};
 use crate::engine::Engine;
 use crate::helm::Helm;
 use crate::shared::Shared;
-use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, UnixMillis};
+use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, Trouble, UnixMillis};
+
+/// For how long a node that is dropped tries to hand over indexes that the pool may lack.
+const LAST_HAND_OVER: Duration = Duration::from_secs(10);
 
 /// A handle to the node in this process. Clones are cheap and share that node.
 ///
 /// Dropping the last handle stops the node at once, which the cluster takes for a crash: it loses
 /// nothing that the pool has, but the node's shards stall until they are recovered. Call [`leave`](Self::leave) first.
+/// While the pool may lack its indexes, the drop itself tries to leave, for up to 10 s.
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
 
@@ -164,9 +168,16 @@ impl fmt::Debug for Store {
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.shared.order(|orders| orders.stop = true);
         // A waker can hold the last handle, and wakers are dropped on the engine's own thread.
         let engine = self.engine.take_if(|engine| engine.thread().id() != thread::current().id());
+        let Status { trouble, index_bytes, .. } = self.shared.status();
+        let lacks_tables =
+            matches!(trouble, Some(Trouble::NoPool | Trouble::DataLost | Trouble::LastIndex));
+        if lacks_tables && index_bytes > 0 && engine.is_some() {
+            self.shared.order(|orders| orders.leave = true);
+            self.shared.wait_for(Phase::Left, LAST_HAND_OVER);
+        }
+        self.shared.order(|orders| orders.stop = true);
         if let Some(engine) = engine {
             // A panic there was reported when it happened.
             let _ = engine.join();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use hotshard_client::{Error, Store};
+use hotshard_client::{Config, Error, Store, Trouble};
 use hotshard_cluster::{Role, Signal};
 
 use crate::support::{Content, Local, PATIENCE, eventually, fails, succeeds};
@@ -158,4 +158,20 @@ fn no_key_is_called_lost_while_a_paused_node_has_its_index() {
         assert_eq!(readable(&bidder, &left).len(), left.len());
         eventually("it is back", is_member);
     }
+}
+
+#[test]
+fn a_store_that_is_dropped_hands_its_last_indexes_over() {
+    let mut local = small(1);
+    let bidder = local.embed();
+    let (_, left) = lose_two_servers(&mut local, &bidder);
+    let heir = Store::join(Config::new(local.cluster.manifest().coordinators())).unwrap();
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    assert_ends(&mut local, 0);
+    local.cluster.restart(Role::Node, 0).unwrap();
+    eventually("it is back", || {
+        local.json("status")["nodes"] == 3 && heir.status().trouble == Some(Trouble::NoPool)
+    });
+    drop(heir);
+    assert_eq!(readable(&bidder, &left).len(), left.len());
 }

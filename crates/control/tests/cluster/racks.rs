@@ -228,3 +228,16 @@ fn a_stewards_tables_lie_on_few_servers_and_each_server_has_its_share() {
     assert!(haunts.len() <= 16 * 5, "{} pairs of a steward and a server", haunts.len());
     assert!(tables.len() == 12 && tables.values().all(|it| (72..=96).contains(it)), "{tables:?}");
 }
+
+#[test]
+fn a_coordinator_that_the_nodes_do_not_reach_helps_to_survive_no_rack() {
+    let mut cluster = filled(&shape("abcabc"), 30);
+    let racks = || "abc".chars().map(|name| name.to_string().parse().ok());
+    cluster.control().set_coordinator_racks(racks().collect());
+    cluster.nodes.iter_mut().zip(racks()).for_each(|(node, rack)| node.rack = rack);
+    for cut_from in [vec![], vec![1], vec![]] {
+        cluster.nodes.iter_mut().for_each(|node| node.cut_from = cut_from.clone());
+        cluster.run(ms(3000));
+        assert_eq!(cluster.status().survives_rack_loss, cut_from.is_empty());
+    }
+}

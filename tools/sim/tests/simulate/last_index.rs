@@ -255,3 +255,39 @@ fn a_last_index_is_not_outdated_by_an_heir_that_dies() {
     let tally = assert_passes(40, heir_dies_with_a_part);
     assert!(tally.counts.contains_key("sole bequests"));
 }
+
+/// The steward is paused for longer than its recovery is remembered, and its first heir dies meanwhile.
+#[test]
+fn an_index_outlives_a_long_pause_of_its_steward_and_the_death_of_its_heir() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = slow_loads(seed);
+        (plan.setup.servers, plan.load.write_percent, plan.load.span) = (3, 0, 13 * SECOND);
+        let pause = (0, Who::Subject, Fault::Pause(12 * SECOND));
+        plan.scenes = vec![
+            at(500, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 50)), pause]),
+            at(11_000, Who::Owner, &[(0, Who::Subject, crash(100))]),
+        ];
+        plan
+    });
+    assert!(
+        tally.counts.contains_key("supplied_pages") && !tally.counts.contains_key("lost slots")
+    );
+}
+
+/// A known issue. The heir was allowed to write, so its death outdates what the giver still has.
+#[test]
+#[should_panic(expected = "is gone")]
+fn an_index_outlives_its_tables_and_an_heir_that_was_loading_them() {
+    assert_passes(6, |seed| {
+        let mut plan = slow_loads(seed);
+        plan.scenes = vec![
+            at(900, Who::Owner, &[(0, Who::Subject, MOVE)]),
+            at(
+                1000,
+                Who::Owner,
+                &[(0, Who::Subject, lose_tables(seed, 50)), (0, Who::Subject, crash(100))],
+            ),
+        ];
+        plan
+    });
+}

@@ -94,32 +94,44 @@ fn with_a_wiped_spend(release: Release, segments: usize) -> Option<(Local, usize
 
 /// Without a footer, zeros over the end of a log look like its end.
 pub fn one_replica_of_a_log_without_footers_is_not_believed(release: Release) {
-    for returns in [true, false] {
-        let mut tries = (1..8).filter_map(|segments| with_a_wiped_spend(release, segments));
-        let (mut local, away) = tries.next().expect("the log always lay beside the tables");
-        match returns {
-            true => local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap(),
-            false => local.cluster.restart(Role::MemoryServer, away).unwrap(),
-        }
-        begin_upgrade(&mut local);
-        eventually("the old nodes are evicted", || {
-            local.cluster.status().is_ok_and(|it| it["evictions"] == NODES)
-        });
-        let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
-        let read = || client.get_connection()?.get::<_, Option<u32>>("budget");
-        let start = Instant::now();
-        while start.elapsed() < Duration::from_secs(4) {
-            read().unwrap_err();
-        }
-        if returns {
-            local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
-        } else {
-            assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
-            assert_eq!(local.json("accept-loss")["were_lost"], 1);
-        }
-        local.wait_serving();
-        assert_eq!(read(), Ok(Some(if returns { 900 } else { 1000 })));
+    assert_eq!(budget_after_a_wiped_spend(release, true), Some(900));
+    assert!(budget_after_a_wiped_spend(release, false).is_some(), "an acceptance keeps the key");
+}
+
+/// A known issue. The pool's bytes are just those of one in which the spend was never made.
+#[test]
+#[ignore = "builds an earlier release"]
+#[should_panic(expected = "an older balance")]
+fn an_accepted_log_without_footers_gives_no_older_balance() {
+    assert_ne!(budget_after_a_wiped_spend(Release::V0_2, false), Some(1000), "an older balance");
+}
+
+/// Unless the server with the good replica `returns`, its loss is accepted. The key must be refused until then.
+fn budget_after_a_wiped_spend(release: Release, returns: bool) -> Option<u32> {
+    let mut tries = (1..8).filter_map(|segments| with_a_wiped_spend(release, segments));
+    let (mut local, away) = tries.next().expect("the log always lay beside the tables");
+    match returns {
+        true => local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap(),
+        false => local.cluster.restart(Role::MemoryServer, away).unwrap(),
     }
+    begin_upgrade(&mut local);
+    eventually("the old nodes are evicted", || {
+        local.cluster.status().is_ok_and(|it| it["evictions"] == NODES)
+    });
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    let read = || client.get_connection()?.get::<_, Option<u32>>("budget");
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(4) {
+        read().unwrap_err();
+    }
+    if returns {
+        local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+    } else {
+        assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
+        assert_eq!(local.json("accept-loss")["were_lost"], 1);
+    }
+    local.wait_serving();
+    read().unwrap()
 }
 
 /// The values are so short that the converted tables would take more room than the pool has.
