@@ -98,8 +98,9 @@ impl ShardState {
 
     /// Drops what the tables have too, given that the log has finished the batches before `finished`.
     pub(super) fn shed_index(&mut self, ctx: &Context, finished: BatchNumber) {
-        // With no table to load it from again, even a part of an index is all that some keys have.
-        if ctx.shard(self.id).tables.replicas.is_empty() {
+        // With no table to load it from again, even a part of an index is all that some keys have. It also has
+        // the changes that a bequest lacks.
+        if ctx.shard(self.id).tables.replicas.is_empty() && upheld(Rule::InheritUnchanged) {
             return;
         }
         if self.has_custody(ctx) {
