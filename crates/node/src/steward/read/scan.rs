@@ -37,7 +37,7 @@ pub fn scan(
     count: u32,
 ) {
     let Some(shard) =
-        shards.get(cursor.shard()).filter(|it| may_list(ctx, log) && !it.is_restoring())
+        shards.get(cursor.shard()).filter(|it| may_list(ctx, log) && it.is_in_order())
     else {
         return asker.turn_away(ctx, Unreadable::ForNow);
     };

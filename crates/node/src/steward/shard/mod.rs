@@ -214,7 +214,15 @@ impl ShardState {
     /// Takes what is not in memory for empty, if the tables of this epoch are lost. Lost slots are deleted.
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
         self.loading.forfeit |= self.epoch == epoch && self.has_no_source(ctx);
+        // Cached keys get other places, and only a new size makes the scans that are under way begin again.
+        self.fill.crowded |=
+            self.loading.forfeit && self.index.keys().is_none() && self.cache.bytes > 0;
         self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
+    }
+
+    /// Whether no key has left the place that it had in the last tables of this size.
+    pub fn is_in_order(&self) -> bool {
+        self.loading.slotless.is_none()
     }
 
     /// Whether keys that were only cached have yet to get their slots in forfeit tables.

@@ -9,7 +9,7 @@ use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::BUCKET_CELLS;
 use hotshard_format::time::Moment;
-use hotshard_map::{Change, Extent, Mark, Segment, SegmentState, Server};
+use hotshard_map::{Change, Extent, Mark, Proposal, Segment, SegmentState, Server};
 
 use super::{ShardState, with_tables};
 use crate::context::Context;
@@ -99,4 +99,18 @@ fn lost_slots_are_deleted_only_after_the_records_are_restored() {
     accept_loss(&mut steward, &mut ctx);
     give_log_room(&mut steward, &mut ctx);
     assert_eq!(ctx.counters.records, 1, "the cached record is not written anew");
+}
+
+#[test]
+fn scans_wait_for_tables_of_another_size_once_cached_keys_get_new_places() {
+    let (mut steward, mut ctx) = without_tables();
+    accept_loss(&mut steward, &mut ctx);
+    give_log_room(&mut steward, &mut ctx);
+    let drafts = Vec::from_iter(ctx.proposals.iter().filter_map(|it| match it {
+        Proposal::Draft { buckets, .. } => Some(*buckets),
+        _ => None,
+    }));
+    assert!(!drafts.is_empty() && !drafts.contains(&1), "{drafts:?}");
+    shard(&mut steward).give_up_slotless(&mut ctx, CACHED);
+    assert!(!shard(&mut steward).is_in_order());
 }
