@@ -40,6 +40,8 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
         Rule::ShutBeforeReport | Rule::HeedShutTail => Some(Rule::DirectLease),
         // These need an evicted node's late verbs, which a sweep that reaches their server cuts short.
         Rule::ForwardOnly | Rule::WholeCircle => Some(Rule::ReuseAfterSweep),
+        // A key whose ids were lost is put anew only after `accept-loss`, and here a second slot stands in for that.
+        Rule::RefuseLostIds => Some(Rule::OneSlotForCopies),
         _ => None,
     };
     let sabotaged = |seed| run_without(hiding.into_iter().chain([rule]), &script(seed));

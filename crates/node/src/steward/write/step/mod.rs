@@ -7,6 +7,7 @@ mod upkeep;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::packed::LentWrite;
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
 use hotshard_map::Settings;
@@ -50,7 +51,7 @@ type Known<'a> = (u32, Slot, Option<Record<'a>>);
 /// Whether only a record that cannot be read says whose the slot is. Taking it could make another key absent. Taking
 /// a second slot would give the key two values once the record is mended, and none that a delete could remove.
 fn is_nameless((_, slot, record): Known<'_>) -> bool {
-    record.is_none() && !slot.is_lost() && slot.proof().is_none()
+    record.is_none() && !slot.is_lost() && slot.proof().is_none() && upheld(Rule::OneSlotForCopies)
 }
 
 /// One step of one key queue.
