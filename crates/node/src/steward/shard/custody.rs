@@ -208,6 +208,16 @@ mod tests {
     use crate::steward::Steward;
 
     #[test]
+    fn a_part_of_an_index_is_kept_while_no_table_has_it() {
+        let (id, mut ctx) = (ShardId(0), with_tables([]));
+        ctx.map.shards[0].tables.buckets = 128;
+        let mut shard = ShardState::new(id, ctx.shard(id), true);
+        shard.index.install_page(0, &[]);
+        shard.shed_index(&ctx, BatchNumber(0));
+        assert!(shard.index.has_page(0) && shard.index.keys().is_none());
+    }
+
+    #[test]
     fn a_late_bequest_points_at_no_segment_that_is_freed_or_about_to_be() {
         let (mut steward, ctx) = (Steward::default(), &mut with_tables([]));
         let (id, giver) = (ShardId(0), Incarnation(9));

@@ -217,7 +217,10 @@ impl ShardState {
         // Cached keys get other places, and only a new size makes the scans that are under way begin again.
         self.fill.crowded |=
             self.loading.forfeit && self.index.keys().is_none() && self.cache.bytes > 0;
-        self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
+        // This order can overtake the map that has the acceptance.
+        self.renewal.forfeits |= self.epoch == epoch
+            && ctx.map.feed.is_guarded()
+            && ctx.map.is_marked(Mark::LostSlots(self.id));
     }
 
     /// Whether no key has left the place that it had in the last tables of this size.
