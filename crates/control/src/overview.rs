@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::time::LEASE;
-use hotshard_map::{Map, MemberState, Report, Space, Tables};
+use hotshard_map::{Harms, Map, MemberState, Report, Space, Tables};
 
 use crate::leader::{Leader, View};
 use crate::state::{Homes, Kind};
@@ -27,9 +27,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
-    let is_losing = state.census.lost() > 0
-        || map.shards_with_lost_slots().next().is_some()
-        || map.segments_with_lost_records().next().is_some();
+    let Harms { unreadable, lost } = map.harms();
     let mut status = Status {
         formed: state.formed(),
         coordinator: view.seed.id,
@@ -46,16 +44,13 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         least_move_gap_ms: view.moves.least_gap.map(|gap| gap.as_millis() as u64),
         under_replicated: count(|homes, map| homes.short(map))
             + crate::repair::retained(map).filter(|homes| homes.short(map)).count() as u64,
-        unreadable: count(|homes, map| !homes.readable(map)),
-        lost: state.census.lost(),
-        era: (state.census.lost() == 0
-            && !state.is_forfeiting()
-            && map.shards_with_lost_slots().next().is_none())
-        .then(|| crate::Era::of(map)),
+        unreadable,
+        lost,
+        era: (lost == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),
         era_began: map.last_forfeit,
         ledgers: map.feed.ledgers.len() as u32,
         restorable_prefixes: (map.feed.ledgers.values())
-            .filter(|ledger| is_losing || ledger.has_past || ledger.since < map.last_forfeit)
+            .filter(|ledger| lost > 0 || ledger.has_past || ledger.since < map.last_forfeit)
             .flat_map(|ledger| &ledger.prefixes)
             .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
             .chain(&map.feed.restores.kept)
@@ -258,7 +253,10 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),
-        (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),
+        (
+            status.lost,
+            "segments and tables are lost, wholly or in part; `hotshard accept-loss` goes on without that",
+        ),
         (status.shards_stale, "shards have a stale table, which has to catch up or be replaced"),
         (
             view.map.segments_with_lost_records().count() as u64,

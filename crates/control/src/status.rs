@@ -39,9 +39,9 @@ pub struct Status {
     pub least_move_gap_ms: Option<u64>,
     /// Segments and tables that are short of a replica: what repair has yet to do.
     pub under_replicated: u64,
-    /// Segments and tables with no replica on a server that is up.
+    /// Segments and tables with some data that no server which is up has a good replica of.
     pub unreadable: u64,
-    /// Those of them that have no replica at all. Their keys answer `DATALOSS` until the loss is accepted.
+    /// Those of them with data that has none at all. Its keys answer `DATALOSS` until the loss is accepted.
     pub lost: u64,
     /// Names the time since data was last given up, in which no key has vanished. There is none
     /// while data is lost.

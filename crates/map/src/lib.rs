@@ -8,6 +8,7 @@ mod counters;
 mod deltas;
 mod feed;
 mod floor;
+mod harm;
 mod map;
 mod marks;
 mod message;
@@ -26,6 +27,7 @@ pub use counters::Counters;
 pub use deltas::{Deltas, Packed, PackedMap};
 pub use feed::{Border, Feed, FeedChange, FeedProposal, Item, Ledger, Topic};
 pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
+pub use harm::{Harm, Harms};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{

@@ -1,6 +1,6 @@
 //! What is known to be amiss inside tables and segments.
 
-use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bequest, Map, Shard, Stranded};
@@ -36,6 +36,9 @@ pub enum Mark {
     Blamed(ShardId, ServerId),
     /// No table of the shard can be loaded, and an evicted node that may still run had its index.
     Stranded(ShardId, Stranded),
+    /// The server's floor word had this value before the map had that version, so it was damaged. Nobody relies
+    /// on that value there again, which lets anyone swap it for a lower one, however late the swap runs.
+    FalseFloor(ServerId, MapVersion),
 }
 
 /// Where damage lies.

@@ -260,4 +260,9 @@ pub enum Proposal {
         epoch: Epoch,
         server: ServerId,
     },
+    /// Sets a [mark](crate::Mark::FalseFloor), unless the map has reached that version.
+    FalseFloor {
+        server: ServerId,
+        word: MapVersion,
+    },
 }

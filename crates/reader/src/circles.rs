@@ -27,6 +27,8 @@ pub(crate) struct Circles {
     pub doubts_tails: bool,
     /// The map and the circle by which the last reading passed while there was no such tail.
     before_tails: (MapVersion, Circle),
+    /// The highest word in the latest reading that was complete.
+    pub highest: MapVersion,
     /// Something waits for a reading that has not been sent.
     pub is_wanted: bool,
     /// The servers whose boards' watermarks are to be read with it, and those whose own are.
@@ -102,6 +104,7 @@ impl Circles {
         if !check.unanswered().is_empty() {
             return;
         }
+        self.highest = check.highest();
         if check.passes(map.version, &map.circles.current)
             && host.seat().is_some()
             && number > self.passed

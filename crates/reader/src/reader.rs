@@ -1,6 +1,6 @@
 //! The reader as its driver sees it: batches in, rounds of reads out, and batches back.
 
-use hotshard_format::ids::{Incarnation, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_format::time::Moment;
 use hotshard_map::Map;
 
@@ -155,6 +155,11 @@ impl Reader {
     /// What has failed a check since this was last called, if anything has.
     pub fn take_suspects(&mut self) -> Option<Suspects> {
         (!self.means.suspects.is_empty()).then(|| std::mem::take(&mut self.means.suspects))
+    }
+
+    /// The highest floor word in its latest reading.
+    pub fn highest_floor(&self) -> MapVersion {
+        self.means.circles.highest
     }
 
     pub fn copies(&self) -> &Copies {

@@ -86,6 +86,7 @@ impl World {
                         BequestKind::Late => ("late bequests", *is_set),
                     },
                     Mark::Stranded(..) => ("stranded indexes", *is_set),
+                    Mark::FalseFloor(..) => ("false floors", *is_set),
                     Mark::Blamed(..) => ("former tables blamed", *is_set),
                     Mark::Flawed(_) => ("flawed segments", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),

@@ -138,6 +138,12 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
     };
     assert_eq!(error.code(), Some("DATALOSS"));
     eventually("it is a problem", || problems(&local).contains(PROBLEM));
+    let status = local.json("status");
+    assert!(
+        status["lost"] == 1 && status["unreadable"] == 1 && status["era"].is_null(),
+        "{status}"
+    );
+    eventually("no process is healthy", || crate::loss::health(&local) == [false; 2]);
     outlast_the_leader(&mut local, PROBLEM);
 
     assert_eq!(local.json("accept-loss")["were_lost"], 1);
@@ -284,4 +290,20 @@ fn a_hot_record_that_only_lookups_read_is_mended() {
         }
         memchr::memmem::find(&read_region(&local, 0), b"is the last value").is_some()
     });
+}
+
+#[test]
+fn a_floor_word_that_damage_has_raised_is_mended() {
+    let local = two_servers();
+    let (content, reader) = (local.fill(100), local.embed());
+    for bit in [40, 20] {
+        let (offset, word) = (hotshard_wire::region::FLOOR, (1u64 << bit).to_le_bytes());
+        let before = local.json("status")["map_version"].as_u64().unwrap();
+        run(&local, 0, &[Verb::Write { offset, bytes: &word }]);
+        eventually("it has a version from since", || {
+            _ = reader.get_many(content.keys(), hotshard_client::REQUEST_LIMIT).wait();
+            let found = run(&local, 0, &[Verb::Read { offset, length: 8 }]);
+            (before..1 << bit).contains(&u64::from_le_bytes(found.try_into().unwrap()))
+        });
+    }
 }

@@ -16,7 +16,7 @@ fn budget(nth: usize) -> String {
 }
 
 /// Whether `/health` says 200 on a node and on a coordinator.
-fn health(local: &Local) -> [bool; 2] {
+pub fn health(local: &Local) -> [bool; 2] {
     [Role::Node, Role::Coordinator].map(|role| {
         http_get(local.cluster.process(role, 0).metrics.unwrap(), "/health").unwrap().0 == 200
     })

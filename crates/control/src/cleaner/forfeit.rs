@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ShardId};
-use hotshard_map::{Mark, Segment, SegmentState};
+use hotshard_map::{Harm, Harms, Mark, Segment, SegmentState};
 
 use super::Cleaner;
 use crate::command::Step;
@@ -17,12 +17,10 @@ use crate::leader::View;
 impl Cleaner {
     /// How many segments and tables are lost or damaged.
     pub fn losses(view: View) -> u64 {
-        let damaged = view.map.segments_with_lost_records().count()
-            + view.map.shards_with_lost_slots().count()
-            + view.map.shards.iter().filter(|row| row.tables.await_acceptance()).count()
-            + view.map.unsettled_shards().count()
-            + view.map.needed_replicas().count();
-        view.state.census.lost() + damaged as u64
+        // Damage that waits for a server or a steward may yet turn out to be a loss.
+        let undecided = view.map.marks.iter().filter(|mark| mark.harm().0 == Harm::Unreachable);
+        let Harms { unreadable, lost } = view.map.harms();
+        unreadable.min(lost + undecided.count() as u64)
     }
 
     /// Begins a round that deletes what is lost, unless one is under way. Segments that are not yet

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_map::Mark;
+use hotshard_map::Harm;
 
 use super::{Leader, View};
 use crate::state::{Homes, Kind};
@@ -93,7 +93,6 @@ impl Leader {
             Kind::Draft => false,
         };
         let mut up = map.servers.iter().filter(|(_, row)| row.up);
-        let is_doubt = |mark: &Mark| !matches!(mark, Mark::Unwritten(_) | Mark::Uncleaned);
         if view.is_forked {
             Some("the coordinators have yet to check their map against the pool".to_owned())
         } else if !state.server_with(incarnation).is_some_and(|id| map.servers[&id].up) {
@@ -103,7 +102,7 @@ impl Leader {
             Some(format!("memory server {address} does not answer, or has been told to stop"))
         } else if let short @ 1.. = state.census.count(at_risk) {
             Some(format!("{short} segments and tables are short of a replica"))
-        } else if map.marks.iter().any(is_doubt) {
+        } else if map.harm_in_marks() > Harm::None {
             Some("some replicas are damaged, or have yet to be checked".to_owned())
         } else {
             None

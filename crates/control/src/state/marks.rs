@@ -37,6 +37,21 @@ impl State {
         }
     }
 
+    pub(super) fn false_floor(&mut self, server: ServerId, word: MapVersion) {
+        if word > self.next_version() && self.map.servers.contains_key(&server) {
+            self.set_mark(Mark::FalseFloor(server, word), true);
+        }
+    }
+
+    /// Such a mark lasts as long as its server.
+    pub(super) fn review_false_floors(&mut self) {
+        let from = self.map.marks.range(Mark::FalseFloor(ServerId(0), MapVersion(0))..);
+        let is_over = |mark: &Mark| matches!(mark, Mark::FalseFloor(id, _) if !self.map.servers.contains_key(id));
+        for mark in Vec::from_iter(from.copied().filter(is_over)) {
+            self.set_mark(mark, false);
+        }
+    }
+
     pub(super) fn needed(&mut self, id: ServerId, place: Place) {
         let is_down = self.map.servers.get(&id).is_some_and(|row| !row.up);
         let is_needed = is_down && !self.is_replaced(id, place);

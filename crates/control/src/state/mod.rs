@@ -162,6 +162,7 @@ impl State {
         self.bound_feed();
         self.review_needed();
         self.review_stranded();
+        self.review_false_floors();
         self.release_tails();
         self.pool.release(&self.map);
         self.follow_circles();
@@ -318,6 +319,7 @@ impl State {
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
             Proposal::Blame { shard, epoch, server } => self.blame(from, shard, epoch, server),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
+            Proposal::FalseFloor { server, word } => self.false_floor(server, word),
             Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Needed { server, place } => self.needed(server, place),
             Proposal::Renewed { shards } => self.renewed(from, &shards),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::time::Moment;
-use hotshard_map::Proposal;
+use hotshard_map::{Mark, Proposal};
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
@@ -22,6 +22,9 @@ use crate::pace::Every;
 /// Writes wait meanwhile. One that has the version by then has no lookup refused by the words.
 const GRACE: (Duration, Duration) = (Duration::from_micros(500), Duration::from_millis(20));
 
+/// A word that is ahead of this node's map for so long may be damaged.
+const AHEAD_FOR: Duration = Duration::from_millis(500);
+
 pub const READ_FLOOR: Verb<'static> = Verb::Read { offset: region::FLOOR, length: 8 };
 
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub struct Raiser {
     words: BTreeMap<ServerId, MapVersion>,
     asked: BTreeSet<ServerId>,
     repeat: Every,
+    /// When to look at the words next, while one has been seen above the map's version.
+    suspicion: Option<Moment>,
 }
 
 impl Raiser {
@@ -41,6 +46,36 @@ impl Raiser {
         if ctx.shut > ctx.map.globals.floor && self.repeat.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Floor(ctx.shut));
         }
+    }
+
+    /// Reports and mends the words that damage has put above every version. Lookups have last seen the `highest`.
+    pub fn watch(&mut self, ctx: &mut Context, highest: MapVersion) {
+        if highest <= ctx.map.version || !ctx.holds_lease() {
+            self.suspicion = None;
+            return;
+        }
+        if ctx.now < *self.suspicion.get_or_insert(ctx.now + AHEAD_FOR) {
+            return;
+        }
+        self.suspicion = None;
+        for server in Vec::from_iter(ctx.map.servers.keys().copied()) {
+            let ahead = self.words.get(&server).copied().filter(|word| *word > ctx.map.version);
+            let false_word =
+                ahead.filter(|word| ctx.map.is_marked(Mark::FalseFloor(server, *word)));
+            match ahead {
+                Some(word) if false_word.is_none() => {
+                    ctx.proposals.push(Proposal::FalseFloor { server, word })
+                }
+                Some(_) => tracing::warn!(%server, "mending a damaged floor word"),
+                None => {}
+            }
+            self.ask(ctx, server, false_word.map(|word| [word, ctx.map.version]));
+        }
+    }
+
+    fn is_raised(&self, ctx: &Context, server: ServerId, version: MapVersion) -> bool {
+        let is_false = |word| ctx.map.is_marked(Mark::FalseFloor(server, word));
+        self.words.get(&server).is_some_and(|&word| word >= version && !is_false(word))
     }
 
     fn shut_circles(&mut self, ctx: &mut Context, is_recovering: bool) {
@@ -60,7 +95,7 @@ impl Raiser {
         if ctx.now < due {
             return ctx.wake_at(due);
         }
-        let is_raised = |id| self.words.get(&id) >= Some(&version);
+        let is_raised = |id| self.is_raised(ctx, id, version);
         if !ctx.map.shuts_all_circles(is_raised) {
             self.raise(ctx, version);
         } else {
@@ -76,17 +111,24 @@ impl Raiser {
 
     /// Only a server that has just answered gets a swap, since one that hangs would hold up barriers.
     fn raise(&mut self, ctx: &mut Context, version: MapVersion) {
-        for &id in ctx.map.circles.all().flatten() {
-            let word = self.words.get(&id).copied();
-            if word >= Some(version) || self.asked.contains(&id) {
-                continue;
+        for id in BTreeSet::from_iter(ctx.map.circles.all().flatten().copied()) {
+            if !self.is_raised(ctx, id, version) {
+                // Others may have relied on a false word for any version before its mark.
+                let new = |word| if word < version { version } else { ctx.map.version };
+                let swap = self.words.get(&id).map(|&word| [word, new(word)]);
+                self.ask(ctx, id, swap);
             }
-            let [expected, new] = [word.unwrap_or_default(), version].map(|it| it.0.to_le_bytes());
-            let swap = Verb::Swap { offset: region::FLOOR, expected: &expected, new: &new };
-            let verbs = if word.is_some() { &[swap, READ_FLOOR][..] } else { &[READ_FLOOR] };
-            if ctx.pool.send(id, verbs, Purpose::Floor) {
-                self.asked.insert(id);
-            }
+        }
+    }
+
+    /// Reads the server's word, after a `swap` of an old one for a new one.
+    fn ask(&mut self, ctx: &mut Context, server: ServerId, swap: Option<[MapVersion; 2]>) {
+        let [expected, new] = swap.unwrap_or_default().map(|it| it.0.to_le_bytes());
+        let verbs =
+            [Verb::Swap { offset: region::FLOOR, expected: &expected, new: &new }, READ_FLOOR];
+        let verbs = &verbs[usize::from(swap.is_none())..];
+        if !self.asked.contains(&server) && ctx.pool.send(server, verbs, Purpose::Floor) {
+            self.asked.insert(server);
         }
     }
 

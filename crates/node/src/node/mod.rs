@@ -328,6 +328,7 @@ impl Node {
         self.life.recoverer.foresee(ctx);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
         ctx.check_suspects();
+        self.life.raiser.watch(ctx, self.reader.highest_floor());
         if ctx.is_member() {
             ctx.report_damage();
         }

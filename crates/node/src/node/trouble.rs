@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_map::Map;
+use hotshard_map::{Harm, Map, Place};
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
@@ -48,43 +48,29 @@ pub enum Trouble {
     Stopped,
 }
 
-#[derive(Clone, Copy)]
-enum Row {
-    Shard(ShardId),
-    Segment(SegmentId),
-}
-
-impl Row {
-    fn is_lost(self, map: &Map) -> bool {
-        match self {
-            Self::Shard(id) => map.shards[id.index()].tables.are_lost(),
-            Self::Segment(id) => map.segment(id).is_some_and(|row| row.replicas.is_empty()),
-        }
-    }
-}
-
-/// One row of the map that has no replica left, if any has. The whole map is searched only when that
+/// One row of the map that shows a loss, if any does. The whole map is searched only when that
 /// row has changed.
 #[derive(Default)]
-pub struct Loss(Option<Row>);
+pub struct Loss {
+    row: Option<Place>,
+    is_marked: bool,
+}
 
 impl Loss {
     pub fn exists(&self) -> bool {
-        self.0.is_some()
+        self.row.is_some() || self.is_marked
     }
 
     /// Follows a version of the map that has changed these rows.
     pub fn follow(&mut self, map: &Map, shards: &[ShardId], segments: &[SegmentId]) {
-        let is_lost = |row: &Row| row.is_lost(map);
-        self.0 = match self.0 {
-            Some(row) if row.is_lost(map) => return,
-            Some(_) => {
-                let segments = map.all_segments().map(|(id, _)| Row::Segment(id));
-                segments.chain(map.all_shards().map(|(id, _)| Row::Shard(id))).find(is_lost)
-            }
+        self.is_marked = map.harm_in_marks() == Harm::Lost;
+        let is_lost = |row: &Place| map.harm_in_row(*row) == Harm::Lost;
+        self.row = match self.row {
+            Some(row) if is_lost(&row) => return,
+            Some(_) => map.places().find(is_lost),
             None => {
-                let segments = segments.iter().copied().map(Row::Segment);
-                segments.chain(shards.iter().copied().map(Row::Shard)).find(is_lost)
+                let segments = segments.iter().copied().map(Place::Segment);
+                segments.chain(shards.iter().copied().map(Place::Tables)).find(is_lost)
             }
         };
     }

@@ -85,7 +85,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("shards_pooled", "Shards that are read in the pool", status.shards_pooled.into()),
         ("shards_recovering", "Shards whose steward is dead", status.shards_recovering.into()),
         ("under_replicated", "Segments and tables short of a replica", status.under_replicated),
-        ("unreadable", "Segments and tables with no replica that is up", status.unreadable),
+        ("unreadable", "Segments and tables with no good replica that is up", status.unreadable),
         ("lost", "Segments and tables whose loss has yet to be accepted", status.lost),
         (
             "pool_crowded",
