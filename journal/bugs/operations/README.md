@@ -8,6 +8,7 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [add-of-a-dead-server](add-of-a-dead-server.md) | 2027-01-07 | `add` reported success for a dead server. |
 | [add-refused-on-an-old-probe](add-refused-on-an-old-probe.md) | 2027-01-08 | `add` said that a server which had just restarted had to be restarted. |
 | [check-passes-with-a-dead-node](check-passes-with-a-dead-node.md) | 2027-01-09 | `status --check` passed with a node that was dead, evicted or still starting. |
+| [damage-leaves-health-good](damage-leaves-health-good.md) | 2027-01-09 | `DATALOSS` from damage left `/health` at 200. |
 | [drain-says-empty](drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
 | [failed-add-stays](failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
 | [flag-does-not-override](flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |

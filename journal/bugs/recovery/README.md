@@ -12,6 +12,7 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [nothing-is-lost](nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
 | [one-bit-stops-a-steward](one-bit-stops-a-steward.md) | 2027-01-07 | One flipped bit in a large record of the tail cost all of a dead steward's keys. |
 | [recovery-needed-room](recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
+| [scan-across-accept-loss](scan-across-accept-loss.md) | 2027-01-09 | A scan across `accept-loss` missed keys that were readable throughout. |
 | [second-loss-after-restore](second-loss-after-restore.md) | 2027-01-07 | A second loss soon after a restore restored nothing. |
 | [late-stewards-slow-a-failover](late-stewards-slow-a-failover.md) | 2027-01-09 | A paused node's open connections kept freed memory from puts for 2 s. |
 | [restore-undoes-deletes](restore-undoes-deletes.md) | 2027-01-09 | `restore` undid deletes, expiries and spends. |

@@ -4,6 +4,7 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 
 | Entry | Date | Subject |
 |---|---|---|
+| [accepted-old-log-gives-older-value](accepted-old-log-gives-older-value.md) | 2027-01-09 | `accept-loss` serves a damaged last table or log of an earlier release (open). |
 | [dataloss-for-keys-that-come-back](dataloss-for-keys-that-come-back.md) | 2027-01-09 | Keys answered `DATALOSS` while a paused node still had their index. |
 | [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. Replaced by [bequests](../../design/tables/bequests.md). |
 | [last-index-and-a-third-failure](last-index-and-a-third-failure.md) | 2027-01-09 | A last index can still be lost by a third failure (open). |
