@@ -11,4 +11,5 @@ These bugs are about which node holds which shard, and which nodes stay when lin
 | [one-cut-link-evicts](one-cut-link-evicts.md) | 2027-01-07 | One cut link between two stewards evicted one of them. |
 | [overlapping-cuts-stall](overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stalled a shard for over 2 s. |
 | [ownership-stands-still](ownership-stands-still.md) | 2027-01-09 | Hot shards stayed pooled at low rates, or when their lookups timed out. |
+| [rack-claim-counts-a-cut-coordinator](rack-claim-counts-a-cut-coordinator.md) | 2027-01-09 | `status` claimed to survive a rack while a coordinator was cut from the nodes. |
 | [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts could settle late, or evict a node as they healed. |

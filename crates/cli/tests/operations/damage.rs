@@ -138,6 +138,12 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
     };
     assert_eq!(error.code(), Some("DATALOSS"));
     eventually("it is a problem", || problems(&local).contains(PROBLEM));
+    let status = local.json("status");
+    assert!(
+        status["lost"] == 1 && status["unreadable"] == 1 && status["era"].is_null(),
+        "{status}"
+    );
+    eventually("no process is healthy", || crate::loss::health(&local) == [false; 2]);
     outlast_the_leader(&mut local, PROBLEM);
 
     assert_eq!(local.json("accept-loss")["were_lost"], 1);
@@ -262,4 +268,42 @@ fn a_mend_undoes_no_put_over_a_damaged_budget() {
     eventually("a put finds the record", || redis.set::<_, _, ()>("budget", 7).is_ok());
     assert_eq!([0, 1].map(|node| local.redis(node).get("budget")), [Ok(7), Ok(7)]);
     assert_eq!((redis.del("budget"), redis.get("budget")), (Ok(1), Ok(None::<String>)));
+}
+
+/// The steward answers from its cache when a lookup is referred to it.
+#[test]
+fn a_hot_record_that_only_lookups_read_is_mended() {
+    let local = two_servers();
+    let mut redis = local.redis(0);
+    let () = redis.set("budget", "is read very often").unwrap();
+    for _ in 0..300 {
+        redis::cmd("SET").arg(("budget", "is read very often", "GET")).exec(&mut redis).unwrap();
+    }
+    let () = redis.set("budget", "is the last value").unwrap();
+    assert!(damage(&local, 0, "is the last value"));
+    eventually("it is mended", || {
+        // These have no copies yet.
+        for reader in [(); 2].map(|()| local.embed()) {
+            _ = reader.get("budget").wait();
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            reader.leave(crate::support::PATIENCE);
+        }
+        memchr::memmem::find(&read_region(&local, 0), b"is the last value").is_some()
+    });
+}
+
+#[test]
+fn a_floor_word_that_damage_has_raised_is_mended() {
+    let local = two_servers();
+    let (content, reader) = (local.fill(100), local.embed());
+    for bit in [40, 20] {
+        let (offset, word) = (hotshard_wire::region::FLOOR, (1u64 << bit).to_le_bytes());
+        let before = local.json("status")["map_version"].as_u64().unwrap();
+        run(&local, 0, &[Verb::Write { offset, bytes: &word }]);
+        eventually("it has a version from since", || {
+            _ = reader.get_many(content.keys(), hotshard_client::REQUEST_LIMIT).wait();
+            let found = run(&local, 0, &[Verb::Read { offset, length: 8 }]);
+            (before..1 << bit).contains(&u64::from_le_bytes(found.try_into().unwrap()))
+        });
+    }
 }
