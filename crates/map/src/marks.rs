@@ -1,9 +1,9 @@
 //! What is known to be amiss inside tables and segments.
 
-use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bequest, Map, Shard, Stranded};
+use crate::{Bequest, Map, Rules, Shard, Stranded};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
@@ -36,6 +36,9 @@ pub enum Mark {
     Blamed(ShardId, ServerId),
     /// No table of the shard can be loaded, and an evicted node that may still run had its index.
     Stranded(ShardId, Stranded),
+    /// The server's floor word had this value before the map had that version, so it was damaged. Nobody relies
+    /// on that value there again, which lets anyone swap it for a lower one, however late the swap runs.
+    FalseFloor(ServerId, MapVersion),
 }
 
 /// Where damage lies.
@@ -68,7 +71,8 @@ impl Map {
     pub fn cleaner_of(&self, shard: &Shard) -> Incarnation {
         let steward = shard.placement.steward;
         let recoverer = self.recoveries.get(&steward).and_then(|row| row.recoverer);
-        recoverer.filter(|_| self.is_marked(Mark::Footerless(steward))).unwrap_or(steward)
+        let stands_in = self.is_marked(Mark::Footerless(steward)) && !self.before(Rules::V0_5);
+        recoverer.filter(|_| stands_in).unwrap_or(steward)
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

@@ -4,9 +4,13 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 
 | Entry | Date | Subject |
 |---|---|---|
+| [accepted-old-log-gives-older-value](accepted-old-log-gives-older-value.md) | 2027-01-09 | `accept-loss` serves a damaged last table or log of an earlier release (open). |
+| [dataloss-for-keys-that-come-back](dataloss-for-keys-that-come-back.md) | 2027-01-09 | Keys answered `DATALOSS` while a paused node still had their index. |
 | [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. Replaced by [bequests](../../design/tables/bequests.md). |
+| [last-index-and-a-third-failure](last-index-and-a-third-failure.md) | 2027-01-09 | A last index can still be lost by a third failure (open). |
 | [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value. Replaced by [converting-tables](../../design/tables/converting-tables.md). |
 | [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. Replaced by [checked-cells](../../design/tables/checked-cells.md). |
+| [paused-server-ends-a-last-index](paused-server-ends-a-last-index.md) | 2027-01-09 | A leaving node dropped its last indexes when the last server paused. |
 | [slots-had-no-check](slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
 | [thawed-steward-ruins-slots](thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
 | [thawed-write-back-replaces-damage](thawed-write-back-replaces-damage.md) | 2027-01-07 | A thawed steward could put an old slot over its heir's damaged one. |

@@ -72,7 +72,7 @@ impl State {
     /// A barrier hurries every member. A block on a server that is down needs none of its own, since it waits
     /// for the one that the server's return raises.
     fn retire_replaced(&mut self, extent: Extent) {
-        if self.map.servers[&extent.server].up {
+        if self.map.servers[&extent.server].up || self.map.before(Rules::V0_5) {
             self.retire_block(extent);
         } else {
             self.pool.retire(extent, Content::Segment, self.next_version(), &self.map);
