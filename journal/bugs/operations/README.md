@@ -7,12 +7,15 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [accept-loss-says-start-them](accept-loss-says-start-them.md) | 2027-01-08 | `accept-loss` said to start memory servers that were running. |
 | [add-of-a-dead-server](add-of-a-dead-server.md) | 2027-01-07 | `add` reported success for a dead server. |
 | [add-refused-on-an-old-probe](add-refused-on-an-old-probe.md) | 2027-01-08 | `add` said that a server which had just restarted had to be restarted. |
+| [check-passes-with-a-dead-node](check-passes-with-a-dead-node.md) | 2027-01-09 | `status --check` passed with a node that was dead, evicted or still starting. |
+| [damage-leaves-health-good](damage-leaves-health-good.md) | 2027-01-09 | `DATALOSS` from damage left `/health` at 200. |
 | [drain-says-empty](drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
 | [failed-add-stays](failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
 | [flag-does-not-override](flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
 | [folder-readable-by-all](folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
 | [health-without-leader](health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |
 | [node-joins-wrong-cluster](node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
+| [node-quits-in-mid-hand-over](node-quits-in-mid-hand-over.md) | 2027-01-09 | A node that had waited for an heir quit in the middle of its hand-over. |
 | [remove-loses-last-replicas](remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
 | [removed-server-never-stops](removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
 | [status-lags](status-lags.md) | 2027-01-07 | `status` stayed healthy for a second after most servers had crashed. |
