@@ -21,3 +21,4 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [status-lags](status-lags.md) | 2027-01-07 | `status` stayed healthy for a second after most servers had crashed. |
 | [two-addresses](two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
 | [two-coordinators-drained](two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
+| [unraised-formats](unraised-formats.md) | 2027-01-09 | Formats and steps had changed since 0.4.0 under its versions, so its folders would not have opened. |

@@ -28,12 +28,22 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub type Content = BTreeMap<Vec<u8>, Vec<u8>>;
 
 pub fn hotshard(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let_children_hear_hangups();
     let mut command = Command::new(PROGRAM);
     command.args(arguments);
     for variable in ["HOTSHARD_SECRET", "HOTSHARD_REDIS_PASSWORD", "HOTSHARD_COORDINATORS"] {
         command.env_remove(variable);
     }
     command
+}
+
+/// Under `nohup` they would inherit that the signal is ignored. A handler is not inherited.
+fn let_children_hear_hangups() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| {
+        let unread = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        signal_hook::flag::register(signal_hook::consts::SIGHUP, unread).unwrap();
+    });
 }
 
 /// The standard output of a command that must succeed.
@@ -106,6 +116,7 @@ impl Local {
 
     pub fn with(change: impl FnOnce(&mut Spec)) -> Self {
         turns::take();
+        let_children_hear_hangups();
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec { shards: 64, memory: 512 << 20, ..Spec::new(PROGRAM, dir.path()) };
         // Many tests run at once, and each stores little.
