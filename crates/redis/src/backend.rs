@@ -16,6 +16,10 @@ pub trait Backend {
     fn flush(&mut self);
     fn drain(&mut self, out: &mut Vec<(u64, Done)>);
     fn arm(&mut self) -> bool;
+    /// The clock of all deadlines, which is read once in each turn.
+    fn now(&mut self) -> Moment {
+        hotshard_client::moment()
+    }
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;

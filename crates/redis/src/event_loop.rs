@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hotshard_client::{Done, Moment, moment};
+use hotshard_client::{Done, Moment};
 use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
@@ -83,7 +83,7 @@ impl<B: Backend> EventLoop<B> {
     /// Serves until told to stop, and then until the commands that it took are answered.
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
-        let mut now = moment();
+        let mut now = self.shared.backend.now();
         let mut next_sweep = now;
         while self.listener.is_some() || !self.connections.is_empty() {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
@@ -94,7 +94,7 @@ impl<B: Backend> EventLoop<B> {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => self.notice(&events),
             }
-            let last_turn = std::mem::replace(&mut now, moment());
+            let last_turn = std::mem::replace(&mut now, self.shared.backend.now());
             if now - last_turn > PAUSE {
                 self.wake_from(now - last_turn, now);
             }

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import rig
-from connection import Connection
+from connection import Connection, encode
 
 CLIENTS, WRITES, VALUE = 300, 32, b"v" * 500_000
 
@@ -22,10 +22,10 @@ def case(control: bool) -> tuple[bool, str]:
 
         def write(key: int) -> None:
             with contextlib.suppress(OSError):
-                client = Connection(c.nodes[0], 60)
+                client, command = Connection(c.nodes[0], 60), encode("SET", key, VALUE)
                 for depth in [1] * WRITES if control else [WRITES]:
                     for _ in range(depth):
-                        client.send([("SET", key, VALUE)])
+                        client.socket.sendall(command)
                     for _ in range(depth):
                         client.read()
 

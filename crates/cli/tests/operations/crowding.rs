@@ -34,6 +34,16 @@ fn idle_connections_give_back_what_their_commands_took() {
     assert!(grown < 200, "it grew by {grown} MiB");
 }
 
+/// The CPU time of the port's thread. On a core of its own, that is how long a client waits for a busy port.
+fn work_of_port(local: &Local) -> Duration {
+    let pid = local.cluster.manifest().of(Role::Node).next().unwrap().pid;
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().map(|it| it.unwrap().path());
+    let mut ports = threads
+        .filter(|it| fs::read(it.join("comm")).is_ok_and(|name| name == b"hotshard-redis\n"));
+    let times = fs::read_to_string(ports.next().unwrap().join("schedstat")).unwrap();
+    Duration::from_nanos(times.split(' ').next().unwrap().parse().unwrap())
+}
+
 #[test]
 fn reads_that_are_costly_but_short_leave_turns_to_others() {
     let local = Local::start();
@@ -47,8 +57,9 @@ fn reads_that_are_costly_but_short_leave_turns_to_others() {
     crowd.iter_mut().for_each(|client| client.write_all(&pipeline).unwrap());
     let began = Instant::now();
     while began.elapsed() < Duration::from_secs(3) {
-        let asked = Instant::now();
+        let asked = work_of_port(&local);
         redis::cmd("PING").exec(&mut redis).unwrap();
-        assert!(asked.elapsed() < Duration::from_secs(1), "{:?}", asked.elapsed());
+        let before_reply = work_of_port(&local) - asked;
+        assert!(before_reply < Duration::from_secs(1), "{before_reply:?}");
     }
 }

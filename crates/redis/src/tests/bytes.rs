@@ -88,6 +88,7 @@ fn writes_that_return_values_count_too() {
 #[test]
 fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads() {
     let rig = with_large_values(MAX_VALUE);
+    rig.state().is_prompt = true;
     let mut client = rig.client();
     let keys = (0..3 * KEYS).map(|n| n % KEYS);
     client.send(keys.clone().map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect::<String>());
@@ -110,6 +111,7 @@ fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads()
 #[test]
 fn such_writes_of_many_clients_share_one_bound() {
     let rig = with_large_values(MAX_VALUE);
+    rig.state().is_prompt = true;
     let mut clients = [(); 8].map(|()| rig.client());
     let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
     clients.iter_mut().for_each(|client| _ = client.send(&reads));

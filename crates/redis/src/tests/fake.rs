@@ -54,6 +54,8 @@ pub struct State {
     pub counting: Duration,
     /// While set, a batch that is submitted after its deadline gets no answers.
     pub keeps_deadlines: bool,
+    /// While set, the front end's clock counts a busy turn as at most 1 ms, however little CPU it gets.
+    pub is_prompt: bool,
     /// How many writes each key has refused for being busy.
     refusals: HashMap<Vec<u8>, usize>,
     /// The first outcome of each write that had an id.
@@ -74,6 +76,8 @@ impl Rig {
             running: Vec::new(),
             late: HashSet::new(),
             rng: Rng::with_seed(7),
+            clock: [moment(); 2],
+            is_idle: false,
         };
         Ok(Self { server: Server::start(config, |_| fake)?, state })
     }
@@ -114,6 +118,9 @@ struct Fake {
     /// The tokens of the jobs that will miss their deadlines.
     late: HashSet<u64>,
     rng: Rng,
+    /// The front end's last reading, and the true time then.
+    clock: [Moment; 2],
+    is_idle: bool,
 }
 
 impl Backend for Fake {
@@ -170,7 +177,19 @@ impl Backend for Fake {
         if self.state.lock().unwrap().paused || self.running.iter().all(|job| job.2 > now) {
             std::thread::yield_now();
         }
-        self.running.is_empty()
+        self.is_idle = self.running.is_empty();
+        self.is_idle
+    }
+
+    fn now(&mut self) -> Moment {
+        let most = match (self.state.lock().unwrap().is_prompt, std::mem::take(&mut self.is_idle)) {
+            (false, _) => Duration::MAX,
+            (true, true) => crate::limits::SWEEP,
+            (true, false) => Duration::from_millis(1),
+        };
+        let ([shown, then], now) = (self.clock, moment());
+        self.clock = [shown + (now - then).min(most), now];
+        self.clock[0]
     }
 
     fn wall(&self) -> UnixMillis {
