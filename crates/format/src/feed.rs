@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use crate::encoding::append;
-use crate::fields::FieldsBuf;
+use crate::fields::{Field, FieldsBuf};
 use crate::ids::{BatchNumber, Incarnation, LedgerId, MapVersion};
 use crate::record::{Content, Kind};
 use crate::seen::Seen;
@@ -143,6 +144,12 @@ pub enum Op {
     Remember,
 }
 
+impl Op {
+    fn returns_text(self) -> bool {
+        matches!(self, Self::AddFloat | Self::AddFloatToField | Self::SpendFields)
+    }
+}
+
 /// One write, or an expiry.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Note<'a> {
@@ -152,7 +159,19 @@ pub struct Note<'a> {
     pub ended: Ended<'a>,
 }
 
-impl Note<'_> {
+impl<'a> Note<'a> {
+    /// What was asked, cut down to what has happened: a guard may leave some fields alone, and a time that has
+    /// passed deletes them.
+    pub fn effect(&self) -> Option<Asked<'a>> {
+        let stated = if self.asked.op.returns_text() { &[] } else { self.ended.text };
+        match all_in::<(Op, &[u8])>(stated).next() {
+            _ if !self.is_change() => None,
+            Some(((_, []), _)) => None,
+            Some(((op, operand), _)) => Some(Asked { op, operand, ..self.asked }),
+            None => Some(self.asked),
+        }
+    }
+
     /// The others are noted only for their ids, or to say that the key is meant to be absent.
     pub fn is_change(&self) -> bool {
         self.ended.applied && self.asked.op != Op::Remember
@@ -174,7 +193,7 @@ pub struct Asked<'a> {
 pub struct Ended<'a> {
     pub applied: bool,
     pub number: i64,
-    /// A result that is no single integer.
+    /// A result that is no single integer, or the [effect](Note::effect) on fields.
     #[serde(with = "serde_bytes")]
     pub text: &'a [u8],
     pub expires: Option<UnixMillis>,
@@ -240,6 +259,7 @@ impl<'a> Asked<'a> {
             | Write::GetFields(_)
             | Write::Atomic(_)
             | Write::ReturnAtMost(_)
+            | Write::AllOrNone
             | Write::Restoring { .. }
             | Write::Outline(_) => return None,
         })
@@ -250,8 +270,8 @@ impl<'a> Asked<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct Notes(Vec<u8>);
 
-/// A note that lacks its end.
-pub struct Begun(usize, Op);
+/// A note that lacks its end, and where it lies.
+pub struct Begun(Range<usize>, Op);
 
 impl Notes {
     pub fn length(&self) -> usize {
@@ -261,25 +281,30 @@ impl Notes {
     pub fn begin(&mut self, write: &Write, from: NotBehind) -> Option<Begun> {
         let mut scratch = Vec::new();
         let asked = Asked::of(write, from, &mut scratch)?;
-        let begun = Begun(self.0.len(), asked.op);
+        let start = self.0.len();
         self.0.reserve(USUAL_NOTE);
         append(&asked, &mut self.0);
-        Some(begun)
+        Some(Begun(start..self.0.len(), asked.op))
+    }
+
+    /// Gives the note that is begun its [effect](Note::effect).
+    pub fn add_effect<'f>(&mut self, op: Op, fields: impl IntoIterator<Item = Field<'f>>) {
+        append(&(op, FieldsBuf::from_iter(fields)), &mut self.0);
     }
 
     /// Ends the note, or takes it back if no ledger needs it. Says whether it stays.
     pub fn end(
         &mut self,
-        Begun(start, op): Begun,
+        Begun(Range { start, end }, op): Begun,
         result: &Result<Outcome, Error>,
         expires: Option<UnixMillis>,
         seen: &[Seen],
     ) -> bool {
+        let effect = self.0.split_off(end);
         let mut ended = Ended { expires, seen: seen.as_bytes(), ..Ended::default() };
         if let Ok(outcome) = result {
             (ended.applied, ended.number) = (outcome.applied, outcome.number);
-            let has_text = matches!(op, Op::AddFloat | Op::AddFloatToField | Op::SpendFields);
-            ended.text = outcome.old.as_deref().filter(|_| has_text).unwrap_or_default();
+            ended.text = outcome.old.as_deref().filter(|_| op.returns_text()).unwrap_or(&effect);
         }
         let stays = ended.applied || !seen.is_empty() || op == Op::Delete && result.is_ok();
         if stays {
@@ -290,10 +315,13 @@ impl Notes {
         stays
     }
 
-    /// Notes a change that no write asked for.
-    pub fn add(&mut self, op: Op, operand: &[u8]) {
+    /// Notes a change that no write asked for, after which the key `expires` then.
+    pub fn add(&mut self, op: Op, operand: &[u8], expires: Option<UnixMillis>) {
         append(
-            &(Asked { operand, ..Asked::plain(op) }, Ended { applied: true, ..Ended::default() }),
+            &(
+                Asked { operand, ..Asked::plain(op) },
+                Ended { applied: true, expires, ..Ended::default() },
+            ),
             &mut self.0,
         );
     }
@@ -302,7 +330,7 @@ impl Notes {
     pub fn into_group(mut self, key: &[u8], left: Option<Content<'_>>, room: usize) -> Vec<u8> {
         if self.0.len() > room {
             self.0.clear();
-            self.add(Op::Gap, &[]);
+            self.add(Op::Gap, &[], None);
         }
         let left = left.map(|Content { kind, value, expires }| Held { kind, value, expires });
         let mut group = Vec::with_capacity(key.len() + self.0.len() + USUAL_NOTE);

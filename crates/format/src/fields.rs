@@ -46,6 +46,14 @@ pub struct Fields<'a>(&'a [u8]);
 pub struct FieldsBuf(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl<'a> Fields<'a> {
+    /// Their length without the mark that a steward puts first, so that what it stored is within the limit
+    /// when it is given back.
+    #[doc(hidden)]
+    #[inline]
+    pub fn given_length(self) -> usize {
+        self.0.len() - self.earliest().map_or(0, |_| MARK_BYTES)
+    }
+
     /// The fields in the value of a key that holds a hash.
     #[inline]
     pub fn new(value: &'a [u8]) -> Self {

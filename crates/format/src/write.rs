@@ -108,6 +108,9 @@ pub enum Write {
     Remember([u8; size_of::<Seen>()]),
     #[doc(hidden)]
     Restoring(Restoring),
+    /// As the first step of a list, makes any step that fails fail the whole list.
+    #[doc(hidden)]
+    AllOrNone,
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -172,6 +175,7 @@ impl Write {
                     | Self::GetAndExpire(Expiry::Keep)
                     | Self::GetFields(_)
                     | Self::ReturnAtMost(_)
+                    | Self::AllOrNone
                     | Self::Outline(_)
                     | Self::Restoring(Restoring { up_to: None, lacks_ids: false, .. })
             )
@@ -281,7 +285,7 @@ impl Write {
             Condition::Equals(value) => value.len(),
             _ => 0,
         };
-        let encoded = |fields: &FieldsBuf| fields.fields().as_bytes().len();
+        let encoded = |fields: &FieldsBuf| fields.fields().given_length();
         match self {
             Self::Put { value, condition, .. } => [value.len(), compared(condition)],
             Self::PutHash { fields, condition, .. } => [encoded(fields), compared(condition)],

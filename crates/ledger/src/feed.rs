@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -53,6 +53,9 @@ pub struct Head {
     pub bytes: u64,
     #[serde(deserialize_with = "database::appended")]
     pub standing: Standing,
+    /// That of the next block, unless it follows a gap.
+    #[serde(deserialize_with = "database::appended")]
+    pub skipped: u64,
 }
 
 impl Head {
@@ -74,6 +77,10 @@ pub struct Block {
     pub pages: Vec<Page>,
     #[serde(deserialize_with = "database::appended")]
     pub kept: Option<Kept>,
+    /// Consumers see its number raised by this much. A folder that is new or comes from a backup has forgotten
+    /// numbers that they have seen. It begins with a gap, so there the numbers leap to the time in microseconds.
+    #[serde(deserialize_with = "database::appended")]
+    pub skipped: u64,
 }
 
 /// The ledger's [`Standing`] when it stored a block.
@@ -99,6 +106,11 @@ impl Block {
 pub struct Reader(Connection);
 
 impl Reader {
+    /// Tells the folder's feed from another that has taken its place.
+    pub fn file_id(folder: &Path) -> Option<(u64, u64)> {
+        fs::metadata(folder.join(FILE)).ok().map(|it| (it.dev(), it.ino()))
+    }
+
     pub fn open(folder: &Path) -> Result<Self> {
         let witnessed = witnessed(folder);
         let reader = Self(database::open(&folder.join(FILE))?);
@@ -128,6 +140,12 @@ fn read_block(database: &Connection, number: u64) -> Result<Option<(Block, u64)>
     let mut select = database.prepare_cached("SELECT body FROM blocks WHERE number = ?")?;
     let sealed = select.query_row([number], |row| row.get::<_, Vec<u8>>(0)).optional()?;
     sealed.map(|it| Ok((unseal(&number.to_le_bytes(), &it)?, checksum_of(&it)))).transpose()
+}
+
+/// Blocks leave up to half of their pages empty.
+fn used_bytes(database: &Connection) -> Result<u64> {
+    let ask = |pragma| database.query_row(pragma, [], |row| row.get::<_, u64>(0));
+    Ok((ask("PRAGMA page_count")? - ask("PRAGMA freelist_count")?) * ask("PRAGMA page_size")?)
 }
 
 /// An operator deletes the witness to give the last blocks up.
@@ -169,6 +187,7 @@ impl Writer {
             blocks,
             bytes,
             standing: Standing::new(),
+            skipped: 0,
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;
@@ -186,8 +205,12 @@ impl Writer {
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
-    pub fn commit(&mut self, block: Block, retention: Retention, folded: u64) -> Result<()> {
+    pub fn commit(&mut self, mut block: Block, retention: Retention, folded: u64) -> Result<()> {
         let (step, head) = (self.database.transaction()?, &mut self.head);
+        if block.follows_gap {
+            head.skipped = head.skipped.max((block.time.0 * 1000).saturating_sub(head.blocks.end));
+        }
+        block.skipped = head.skipped;
         if block.follows_gap || !block.pages.is_empty() {
             let sealed = seal(&head.blocks.end.to_le_bytes(), &block);
             let mut insert = step.prepare_cached("INSERT INTO blocks VALUES (?, ?, ?)")?;
@@ -202,7 +225,9 @@ impl Writer {
                 step.prepare_cached("SELECT time, length(body) FROM blocks WHERE number = ?")?;
             let oldest = select.query_row([head.blocks.start], |row| <(u64, u64)>::try_from(row));
             let (time, bytes) = oldest.context(DAMAGED)?;
-            if head.bytes <= retention.bytes && !retention.is_over(UnixMillis(time), block.time) {
+            if used_bytes(&step)? <= retention.bytes
+                && !retention.is_over(UnixMillis(time), block.time)
+            {
                 break;
             }
             // No restore can use a damaged one.

@@ -1,9 +1,10 @@
 //! Changes as JSON Lines.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hotshard_format::feed::{Group, Note, Op};
+use hotshard_format::feed::{Asked, Group, Note, Op};
 use hotshard_format::fields::Fields;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Outcome;
@@ -25,20 +26,17 @@ pub fn write_gap(block: u64, time: Option<UnixMillis>, out: &mut Vec<u8>) {
 }
 
 pub fn write_block(number: u64, block: &Block, out: &mut Vec<u8>) {
+    let number = number + block.skipped;
     if block.follows_gap {
         write_gap(number, Some(block.time), out);
     }
     let mut places = 1..;
     for page in &block.pages {
         for (group, _) in Group::all_in(&page.groups) {
-            for (note, place) in group.notes().filter(Note::is_change).zip(&mut places) {
-                Line {
-                    at: (number, place),
-                    time: Some(page.time),
-                    key: group.key,
-                    note: Some(note),
-                }
-                .write(out);
+            let changes = group.notes().filter_map(|it| Some(Note { asked: it.effect()?, ..it }));
+            for (note, place) in changes.zip(&mut places) {
+                let (at, time) = ((number, place), Some(page.time));
+                Line { at, time, key: group.key, note: Some(note) }.write(out);
             }
         }
     }
@@ -55,7 +53,7 @@ impl Serialize for Line<'_> {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         let mut line = Members(output.serialize_map(None)?);
         line.text("key", self.key)?;
-        line.add("op", self.note.map_or("gap", |note| name(note.asked.op)))?;
+        line.add("op", self.note.map_or("gap", |note| name(note.asked)))?;
         self.note.map_or(Ok(()), |note| line.details(note))?;
         self.time.map_or(Ok(()), |time| line.add("time_ms", time.0))?;
         line.add("block", self.at.0)?;
@@ -64,9 +62,10 @@ impl Serialize for Line<'_> {
     }
 }
 
-fn name(op: Op) -> &'static str {
-    match op {
+fn name(asked: Asked<'_>) -> &'static str {
+    match asked.op {
         Op::Gap => "gap",
+        Op::SetHash if asked.operand.is_empty() => "delete",
         Op::Set | Op::SetHash => "set",
         Op::Delete | Op::DeleteIf => "delete",
         Op::Expire => "expire",
@@ -117,19 +116,22 @@ impl<M: SerializeMap> Members<M> {
         }
     }
 
-    fn fields(&mut self, name: &str, encoded: &[u8]) -> Result<(), M::Error> {
-        let fields = Fields::new(encoded);
-        let object = |show: &dyn Fn(&[u8]) -> String| {
-            serde_json::Map::from_iter(
-                fields.iter().map(|(name, value)| (show(name), show(value).into())),
-            )
-        };
-        self.add(name, object(&|bytes| String::from_utf8_lossy(bytes).into()))?;
-        match fields.iter().flat_map(<[_; 2]>::from).all(|bytes| str::from_utf8(bytes).is_ok()) {
-            true => Ok(()),
-            false => {
-                self.add(&format!("{name}_base64"), object(&|bytes| BASE64_STANDARD.encode(bytes)))
+    fn fields(&mut self, encoded: &[u8], have_own_times: bool) -> Result<(), M::Error> {
+        let fields = BTreeMap::from_iter(Fields::new(encoded).entries().map(|it| (it.name, it)));
+        let mut add = |suffix, show: &dyn Fn(&[u8]) -> String| {
+            let values = fields.values().map(|it| (show(it.name), show(it.value)));
+            self.add(&format!("fields{suffix}"), BTreeMap::from_iter(values))?;
+            let times = fields.values().filter_map(|it| it.expires.map(|at| (show(it.name), at.0)));
+            match BTreeMap::from_iter(times) {
+                times if times.is_empty() || !have_own_times => Ok(()),
+                times => self.add(&format!("field_expires_at_ms{suffix}"), times),
             }
+        };
+        add("", &|bytes| String::from_utf8_lossy(bytes).into())?;
+        let mut parts = fields.values().flat_map(|it| [it.name, it.value]);
+        match parts.all(|bytes| str::from_utf8(bytes).is_ok()) {
+            true => Ok(()),
+            false => add("_base64", &|bytes| BASE64_STANDARD.encode(bytes)),
         }
     }
 
@@ -148,14 +150,15 @@ impl<M: SerializeMap> Members<M> {
                 self.text("value", ended.text)?;
             }
             Op::Set => self.text("value", asked.operand)?,
+            Op::SetHash if asked.operand.is_empty() => {}
             Op::SetHash
             | Op::SetFields
             | Op::AddNewFields
             | Op::DeleteFields
-            | Op::ExpireFields => self.fields("fields", asked.operand)?,
+            | Op::ExpireFields => self.fields(asked.operand, true)?,
             Op::AddFloatToField => self.text("value", ended.text)?,
             Op::PutFields | Op::SetFieldExpiry => {
-                self.fields("fields", asked.operand)?;
+                self.fields(asked.operand, asked.amount < 0)?;
                 if asked.amount >= 0 {
                     self.add("fields_expire_at_ms", Some(asked.amount).filter(|time| *time > 0))?;
                 }

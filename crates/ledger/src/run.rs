@@ -231,7 +231,8 @@ impl Parts<'_> {
         let now = Until::after(delivery.uptime, Duration::ZERO).as_expiry();
         let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(now.0)));
         let kept = Some(head.standing.keep(left, follows_gap));
-        let block = Block { cluster, time: clock::now().wall, follows_gap, pages, kept };
+        let block =
+            Block { cluster, time: clock::now().wall, follows_gap, pages, kept, skipped: 0 };
         writer.commit(block, self.retention, folded)?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::feed::Reader;
+use crate::feed::{Head, Reader};
 use crate::lines;
 
 /// What a cursor's file holds.
@@ -22,6 +22,10 @@ struct Cursor {
 
 pub struct Tail {
     feed: Reader,
+    /// The folder, and the file in it that `feed` reads.
+    source: (PathBuf, Option<(u64, u64)>),
+    /// The end of the blocks when the cursor was last compared with them.
+    checked: Option<u64>,
     cursor: Cursor,
     /// The cursor's file, and what it holds.
     file: Option<(PathBuf, Option<Cursor>)>,
@@ -30,9 +34,10 @@ pub struct Tail {
 impl Tail {
     /// Begins where the cursor's file says, or at the start if there is no such file.
     pub fn open(folder: &Path, cursor_file: Option<&Path>) -> Result<Self> {
+        let source = (folder.into(), Reader::file_id(folder));
         let feed = Reader::open(folder)?;
         let cursor = Cursor { ledger: feed.head()?.identity, next_block: 0, checksum: 0 };
-        let mut tail = Self { feed, cursor, file: None };
+        let mut tail = Self { feed, source, checked: None, cursor, file: None };
         if let Some(path) = cursor_file {
             let stored = tail
                 .read_cursor(path)
@@ -53,7 +58,12 @@ impl Tail {
         if text.is_empty() {
             return Ok(None);
         }
-        let (cursor, head): (Cursor, _) = (serde_json::from_slice(&text)?, self.feed.head()?);
+        let cursor = serde_json::from_slice(&text)?;
+        self.check(cursor, &self.feed.head()?).map(|()| Some(cursor))
+    }
+
+    /// Fails unless the feed is the one that was read up to the cursor.
+    fn check(&self, cursor: Cursor, head: &Head) -> Result<()> {
         ensure!(cursor.ledger == head.identity, "it belongs to another ledger");
         let older = "the ledger's folder has gone back to an older state; delete the cursor to read it all again";
         ensure!(cursor.next_block <= head.blocks.end, older);
@@ -63,31 +73,47 @@ impl Tail {
                 older
             );
         }
-        Ok(Some(cursor))
+        Ok(())
     }
 
-    /// The number of blocks that the ledger has stored so far.
-    pub fn end(&self) -> Result<u64> {
-        Ok(self.feed.head()?.blocks.end)
+    /// The number of blocks that the ledger has stored so far. It fails once the folder is no longer the one
+    /// that has been read, since the ledger's further blocks would never show.
+    pub fn end(&mut self) -> Result<u64> {
+        let (folder, file) = &self.source;
+        let replaced =
+            || format!("{} has been removed or replaced; run this again", folder.display());
+        ensure!(Reader::file_id(folder) == *file, replaced());
+        let head = self.feed.head()?;
+        ensure!(head.identity == self.cursor.ledger, replaced());
+        if self.checked.replace(head.blocks.end) != Some(head.blocks.end) {
+            self.check(self.cursor, &head)?;
+        }
+        Ok(head.blocks.end)
     }
 
     /// Appends the lines of the next block. Returns false if that is not before `end`.
     pub fn next(&mut self, end: u64, out: &mut Vec<u8>) -> Result<bool> {
-        let number = self.cursor.next_block;
+        let mut number = self.cursor.next_block;
         if number >= end {
             return Ok(false);
         }
-        match self.feed.block(number)? {
-            Some((block, checksum)) => {
+        // The gap for blocks that have passed the retention has the place after them all, so that no consumer
+        // skips it as one that it has.
+        loop {
+            if let Some((mut block, checksum)) = self.feed.block(number)? {
+                block.follows_gap |= number > self.cursor.next_block;
                 lines::write_block(number, &block, out);
                 (self.cursor.next_block, self.cursor.checksum) = (number + 1, checksum);
+                return Ok(true);
             }
-            None => {
-                lines::write_gap(number, None, out);
-                self.cursor.next_block = self.feed.head()?.blocks.start;
+            let Head { blocks, skipped, .. } = self.feed.head()?;
+            number = blocks.start;
+            if blocks.is_empty() {
+                lines::write_gap(number + skipped, None, out);
+                self.cursor.next_block = number;
+                return Ok(true);
             }
         }
-        Ok(true)
     }
 
     /// Notes that the consumer has all lines so far.

@@ -50,7 +50,7 @@ fn spend(second: u64, key: &[u8], left: Option<i64>) -> Block {
         value.as_ref().map(|value| Content { value: value.as_bytes(), ..Content::default() });
     let (time, groups) = (UnixMillis(1000 * second), notes.into_group(key, left, usize::MAX));
     let pages = vec![Page { version: MapVersion(second), time, groups }];
-    Block { cluster: CLUSTER, time, follows_gap: false, pages, kept: None }
+    Block { cluster: CLUSTER, time, follows_gap: false, pages, ..Block::default() }
 }
 
 struct Folder {
@@ -96,7 +96,8 @@ impl Folder {
 
 fn lines(folder: &Path, cursor: Option<&Path>) -> Result<Vec<Json>> {
     let (mut tail, mut out) = (Tail::open(folder, cursor)?, Vec::new());
-    while tail.next(tail.end()?, &mut out)? {}
+    let end = tail.end()?;
+    while tail.next(end, &mut out)? {}
     tail.save_cursor()?;
     Ok(str::from_utf8(&out)?.lines().map(|line| line.parse().unwrap()).collect())
 }
@@ -150,6 +151,26 @@ fn a_cursor_goes_on_where_it_stopped_and_shows_what_the_retention_took() {
 
     let error = lines(Folder::new().dir.path(), Some(&cursor)).unwrap_err();
     assert!(format!("{error:#}").contains("another ledger"));
+}
+
+#[test]
+fn the_retention_bounds_the_file_and_its_gap_comes_after_all_that_it_took() {
+    let (mut folder, retention) = (Folder::new(), Retention { bytes: 1 << 20, ..ALL });
+    folder.span = Duration::ZERO;
+    for nth in 1..150 {
+        // It takes just over half of a page.
+        folder.add(spend(1000 * nth, &[b'k'; 8300], Some(1)), retention);
+        folder.fold();
+    }
+    let file = crate::database::open(&folder.dir.path().join("feed.db")).unwrap();
+    let size = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+    let bytes: u64 = file.query_row(size, [], |row| row.get(0)).unwrap();
+    assert!(bytes <= retention.bytes * 11 / 10, "{bytes}");
+    let gap = &lines(folder.dir.path(), None).unwrap()[0];
+    assert_eq!(
+        (&gap["op"], &gap["block"]),
+        (&"gap".into(), &folder.writer.head.blocks.start.into())
+    );
 }
 
 #[test]

@@ -129,8 +129,6 @@ impl Row<'_> {
         let gaps = self.gaps.unwrap_or_default();
         match self.merges {
             _ if self.deletes() => gaps.columns,
-            // Fields that fail on a string would not stop the change of expiry that goes with them.
-            true if self.kind == Kind::Hash && self.expiry != Expiry::Keep => true,
             true => gaps.columns || gaps.digits,
             false => gaps.columns || gaps.digits || gaps.fields || gaps.expiry == ExpiryGap::Blank,
         }

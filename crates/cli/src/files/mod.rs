@@ -42,8 +42,9 @@ pub use self::gaps::{Columns, Gaps};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// The longest row of text. It leaves room for the longest value with every byte escaped.
-const MAX_ROW_BYTES: usize = 8 << 20;
+/// The longest row of text. It leaves room for the longest hash in a dump, where a byte can take six, and
+/// the names of fields that expire come twice.
+const MAX_ROW_BYTES: usize = 13 * MAX_VALUE;
 
 /// Files that were joined have a byte order mark where each of them began.
 const JOINT: &str = "\u{feff}";
@@ -116,7 +117,11 @@ pub struct Row<'a> {
 impl Row<'_> {
     fn within_limits(self) -> Result<Self> {
         ensure!(self.key.len() <= MAX_KEY, Error::KeyTooLong);
-        ensure!(self.value.len() <= MAX_VALUE, Error::ValueTooLong);
+        let length = match self.kind {
+            Kind::String => self.value.len(),
+            Kind::Hash => Fields::new(&self.value).given_length(),
+        };
+        ensure!(length <= MAX_VALUE, Error::ValueTooLong);
         Ok(self)
     }
 

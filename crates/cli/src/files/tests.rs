@@ -149,7 +149,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("a.csv", b"key,value,ttl_seconds\na,1,1.5\n", "line 2: ttl_seconds must be a whole"),
         ("a.csv", b"key,value,expires_at_ms\na,1,1800000000\n", "line 2: expires_at_ms must be"),
         ("a.csv", long_key.as_bytes(), "line 2: a key is at most"),
-        ("a.csv", endless.as_bytes(), "line 2: it is over 8 MiB"),
+        ("a.csv", endless.as_bytes(), "line 2: it is over 13 MiB"),
         ("a.csv --no-header", b"a;1,5\n", "line 1: cannot tell"),
         ("a.jsonl", b"\n{\"key\":\"a\"}\n", "line 2: the value is null or missing"),
         ("a.jsonl", b"{\"key\":\"a\",\"value\":1,\"ttl\":5}", "line 1: unknown field `ttl`"),

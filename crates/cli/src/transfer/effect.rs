@@ -22,7 +22,9 @@ pub fn write(row: &Row, if_absent: bool) -> Write {
     };
     match kind {
         // Asking for the old value makes a put fail on a hash.
-        Kind::String if row.merges && !if_absent => Write::Atomic(vec![put(true)]),
+        Kind::String if row.merges && !if_absent => {
+            Write::Atomic(vec![Write::AllOrNone, put(true)])
+        }
         Kind::String => put(false),
         Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
         Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
@@ -39,7 +41,7 @@ fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
     if timed.fields().is_empty() && expiry == Expiry::Keep {
         return put;
     }
-    let mut steps = vec![put, Write::SetFields { fields: timed, replace: true }];
+    let mut steps = vec![Write::AllOrNone, put, Write::SetFields { fields: timed, replace: true }];
     if expiry != Expiry::Keep {
         steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
     }

@@ -231,10 +231,7 @@ impl Writer<'_> {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
-        // A list succeeds even if its steps fail.
-        let failure = result.as_ref().ok().filter(|_| !flight.reads(self.live));
-        let failure = failure.and_then(|it| it.steps().find_map(Result::err));
-        let fate = match failure.map_or(result, Err) {
+        let fate = match result {
             Ok(found) if flight.is_in_doubt => {
                 flight.settle(&found, self.live, self.began).unwrap_or_else(|| {
                     self.in_doubt.add(&flight.held.row().key);

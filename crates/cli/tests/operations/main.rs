@@ -5,6 +5,7 @@ mod bulk;
 mod collisions;
 mod crowding;
 mod damage;
+mod feed;
 mod last_index;
 mod ledger;
 mod library;

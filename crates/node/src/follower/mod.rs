@@ -24,6 +24,8 @@ use crate::pace::Every;
 
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);
+/// How often the map learns of a ledger's progress, by which it knows a folder that comes from a backup.
+const REPORT: Duration = Duration::from_secs(1);
 const DELIVERY_BYTES: usize = 16 << 20;
 
 /// Why a ledger that is in the map cannot go on.
@@ -105,6 +107,7 @@ pub struct Follower {
     delivering: Every,
     proposing: Every,
     settling: Every,
+    reporting: Every,
 }
 
 impl Follower {
@@ -134,6 +137,7 @@ impl Follower {
             delivering,
             proposing,
             settling: Every::default(),
+            reporting: Every::default(),
         }
     }
 
@@ -230,8 +234,10 @@ impl Follower {
             ctx.proposals.push(Proposal::Feed(FeedProposal::Settle(self.whole_since)));
         }
         if self.keeper.has_stored() {
-            let is_known = ctx.map.feed.ledgers[&self.position.id].node == ctx.me;
-            if !(is_known && self.past.is_empty()) && self.proposing.proposal_due(ctx.now) {
+            let row = &ctx.map.feed.ledgers[&self.position.id];
+            if !(row.node == ctx.me && self.past.is_empty()) && self.proposing.proposal_due(ctx.now)
+                || row.stored < self.position.number && self.reporting.due(ctx.now, REPORT)
+            {
                 let (id, number) = (self.position.id, self.position.number);
                 let topics = self.past.clone();
                 ctx.proposals.push(Proposal::Feed(FeedProposal::Stored { id, number, topics }));

@@ -6,6 +6,7 @@ use hotshard_format::record::Kind;
 use hotshard_format::time::NotAhead;
 use hotshard_format::write::{Error, Expiry, ExpiryGuard, Outcome, Retimed};
 
+use super::hash::named;
 use super::value::Value;
 use super::{State, TABLE_WORK, Terms, allows, resolve};
 
@@ -17,8 +18,10 @@ impl State<'_> {
         hash.and_then(Value::earliest).is_some_and(|at| wall.has_reached(at)) && {
             if let (Some(notes), Some(hash)) = (&mut self.notes, hash) {
                 let fields = Fields::new(hash.bytes()).entries();
-                let gone = fields.filter(|it| it.expires.is_some_and(|at| wall.has_reached(at)));
-                notes.add(Op::ExpireFields, &FieldsBuf::names(gone.map(|it| it.name)).into_bytes());
+                let is_gone = |it: &Field| it.expires.is_some_and(|at| wall.has_reached(at));
+                let gone = FieldsBuf::names(fields.clone().filter(is_gone).map(|it| it.name));
+                let expires = self.expires.filter(|_| !fields.clone().all(|it| is_gone(&it)));
+                notes.add(Op::ExpireFields, &gone.into_bytes(), expires);
             }
             self.work += self.value_length();
             self.table().is_ok_and(|table| table.expire(wall))
@@ -45,10 +48,13 @@ impl State<'_> {
             fields.push(Field { expires, ..field });
         }
         if terms.has_passed(expiry) {
-            fields.drain(..).for_each(|field| _ = table.remove(field.name));
+            return self.delete_fields(given).map(|_| !given.is_empty());
         }
-        let added = table.set(fields, true, terms.longest_value());
+        let added = table.set(fields.iter().copied(), true, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;
+        if expiry == Expiry::Keep {
+            self.note_fields(Op::PutFields, fields);
+        }
         Ok(!given.is_empty())
     }
 
@@ -61,7 +67,8 @@ impl State<'_> {
         mut tell: impl FnMut(Retimed),
     ) -> Result<bool, Error> {
         let (table, mut earlier) = (self.table()?, Vec::new());
-        let (count, most) = (table.count(), table.length().max(terms.longest_value()));
+        let (most, deletes) = (table.length().max(terms.longest_value()), terms.has_passed(expiry));
+        let mut changed = Vec::new();
         for (name, _) in names.iter() {
             let Some(place) = table.find(name) else {
                 tell(Retimed::Absent);
@@ -71,11 +78,13 @@ impl State<'_> {
             let new = resolve(expiry, old, terms.from);
             tell(if !allows(guard, old, new) {
                 Retimed::Kept
-            } else if terms.has_passed(expiry) {
+            } else if deletes {
                 table.remove(name);
+                changed.push(name);
                 Retimed::Deleted
             } else {
                 earlier.extend((new != old).then(|| (place, table.retime(place, new))));
+                changed.extend((new != old).then_some(name));
                 Retimed::Changed
             });
         }
@@ -83,7 +92,9 @@ impl State<'_> {
             earlier.into_iter().for_each(|(place, old)| _ = table.retime(place, old));
             return Err(Error::ValueTooLong);
         }
-        Ok(!earlier.is_empty() || table.count() < count)
+        let op = if deletes { Op::DeleteFields } else { Op::SetFieldExpiry };
+        self.note_fields(op, changed.iter().copied().map(named));
+        Ok(!changed.is_empty())
     }
 }
 

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
+use hotshard_format::feed::Op;
 use hotshard_format::fields::{Field, Fields, FieldsBuf, is_same_name};
 use hotshard_format::record::Kind;
 use hotshard_format::time::{NotBehind, UnixMillis};
@@ -105,19 +106,23 @@ impl State<'_> {
                 Ok((replace || old.is_none()).then(|| (only.value.into(), only.expires)))
             });
         }
+        if !replace && self.notes.is_some() {
+            let table = self.table()?;
+            let new = given.fields().entries().filter(|it| table.find(it.name).is_none());
+            let new = Vec::from_iter(new);
+            self.note_fields(Op::AddNewFields, new);
+        }
         let added = self.table()?.set(given.fields().entries(), replace, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;
         Ok(out.number > 0 || replace && !given.fields().is_empty())
     }
 
-    pub(super) fn delete_fields(
-        &mut self,
-        names: &FieldsBuf,
-        out: &mut Outcome,
-    ) -> Result<bool, Error> {
+    /// Returns how many there were.
+    pub(super) fn delete_fields(&mut self, names: Fields<'_>) -> Result<usize, Error> {
         let table = self.table()?;
-        out.number = names.fields().iter().filter(|(name, _)| table.remove(name)).count() as i64;
-        Ok(out.number > 0)
+        let gone = Vec::from_iter(names.iter().map(|it| it.0).filter(|name| table.remove(name)));
+        self.note_fields(Op::DeleteFields, gone.iter().copied().map(named));
+        Ok(gone.len())
     }
 
     pub(super) fn increment_field(
@@ -175,6 +180,11 @@ impl State<'_> {
         }
         Ok(enough)
     }
+}
+
+/// A field of which a note has only the name.
+pub(super) fn named(name: &[u8]) -> Field<'_> {
+    Field { name, value: &[], expires: None }
 }
 
 /// Whether these are a few fields with distinct names and no marks, and so need no table.

@@ -14,7 +14,7 @@ use std::cell::OnceCell;
 
 use hotshard_format::MAX_VALUE;
 use hotshard_format::feed::{Notes, Op};
-use hotshard_format::fields::{Fields, MARK_BYTES};
+use hotshard_format::fields::{Field, Fields, MARK_BYTES};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Seen, Until};
@@ -266,7 +266,9 @@ impl<'a> State<'a> {
             }
         }
         if let (Some((note, ids)), Some(notes)) = (note, &mut self.notes) {
-            self.changed |= notes.end(note, &result, self.expires, &self.ids.list()[ids..]);
+            let has_fields = || self.value.as_ref().is_some_and(|it| it.len() > 0);
+            let expires = self.expires.filter(|_| self.kind != Kind::Hash || has_fields());
+            self.changed |= notes.end(note, &result, expires, &self.ids.list()[ids..]);
         }
         self.expire(terms.wall);
         result
@@ -297,7 +299,7 @@ impl<'a> State<'a> {
             (self.value, self.float, self.kind, self.expires) = Default::default();
         }
         if let Some(notes) = self.notes.as_mut().filter(|_| expired) {
-            notes.add(Op::Expire, &[]);
+            notes.add(Op::Expire, &[], None);
         }
         self.changed |= expired || shrank;
         expired || shrank
@@ -353,7 +355,10 @@ impl<'a> State<'a> {
             Write::SetFields { fields, replace } => {
                 self.set_fields(&fields, replace, terms, out)?
             }
-            Write::DeleteFields(names) => self.delete_fields(&names, out)?,
+            Write::DeleteFields(names) => {
+                out.number = self.delete_fields(names.fields())? as i64;
+                out.number > 0
+            }
             Write::IncrementField { name, by } => self.increment_field(&name, by, terms, out)?,
             Write::GetFields(names) => {
                 out.old = Some(self.table()?.select(names.fields()));
@@ -378,7 +383,7 @@ impl<'a> State<'a> {
                 self.expire_fields(names.fields(), (expiry, ExpiryGuard::default()), terms, tell)?
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
-            Write::ReturnAtMost(_) => false,
+            Write::ReturnAtMost(_) | Write::AllOrNone => false,
             Write::Remember(seen) => {
                 self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
             }
@@ -395,10 +400,15 @@ impl<'a> State<'a> {
     ) -> Result<bool, Error> {
         let (mut draft, mut turn) = (self.draft(), terms.turn);
         let most = terms.room.min(most_returned(&steps));
+        let needs_all = steps.first() == Some(&Write::AllOrNone);
         for step in steps {
             turn.pay(step.payload());
-            out.push_step(&draft.apply(step, terms));
+            let result = draft.apply(step, terms);
             self.work = draft.work;
+            match result {
+                Err(error) if needs_all => return Err(error),
+                result => out.push_step(&result),
+            }
             if out.old.as_ref().map_or(0, Vec::len) > most {
                 return Err(Error::ListTooLong);
             }
@@ -408,6 +418,13 @@ impl<'a> State<'a> {
         }
         *self = draft;
         Ok(out.applied)
+    }
+
+    /// Tells the feed what the current write has done to which fields.
+    fn note_fields<'f>(&mut self, op: Op, fields: impl IntoIterator<Item = Field<'f>>) {
+        if let Some(notes) = &mut self.notes {
+            notes.add_effect(op, fields);
+        }
     }
 
     fn check_kind(&self, kind: Kind) -> Result<(), Error> {

@@ -75,7 +75,11 @@ fn restore<'a>(
         state.known = Some(remember_until(ctx));
     }
     for (holds, what) in [(stores, Restoring::STORED), (lacks_ids, Restoring::LACKING)] {
-        state.notes.iter_mut().filter(|_| holds).for_each(|notes| notes.add(Op::Remember, what));
+        state
+            .notes
+            .iter_mut()
+            .filter(|_| holds)
+            .for_each(|notes| notes.add(Op::Remember, what, None));
     }
     Ok(outcome)
 }

@@ -1,0 +1,181 @@
+//! What a consumer of `tail` can rely on.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use hotshard_client::{Fields, Kind, Store, Write};
+use hotshard_cluster::Role;
+use serde_json::Value;
+
+use crate::support::{Local, Running, eventually, hotshard, succeeds};
+
+const FAR: u64 = 4_000_000_000_000;
+
+/// What a key holds. A string is one field with no name.
+#[derive(Debug, Default, PartialEq)]
+struct Held {
+    fields: BTreeMap<String, (String, Option<u64>)>,
+    expires: Option<u64>,
+}
+
+impl Held {
+    fn in_store(store: &Store, key: &str) -> Self {
+        let mut found = None;
+        eventually("the key is read", || {
+            found = store.write(key, Write::Inspect).wait().ok();
+            found.is_some()
+        });
+        let Some(live) = found.as_ref().unwrap().inspected() else { return Self::default() };
+        let text = |bytes: &[u8]| String::from_utf8(bytes.into()).unwrap();
+        let fields = match live.kind {
+            Kind::String => [(String::new(), (text(live.value), None))].into(),
+            Kind::Hash => Fields::new(live.value)
+                .entries()
+                .map(|it| (text(it.name), (text(it.value), it.expires.map(|at| at.0))))
+                .collect(),
+        };
+        Self { fields, expires: live.expires.map(|at| at.0) }
+    }
+
+    /// Does what the manual says of the line, which must name no field that it leaves alone.
+    fn replay(&mut self, line: &Value) {
+        let (op, held) = (line["op"].as_str().unwrap(), &mut self.fields);
+        let text = |it: &Value| it.as_str().map_or_else(|| it.to_string(), String::from);
+        if matches!(op, "set" | "delete" | "expire") {
+            held.clear();
+        }
+        let counted = line["spends"].as_array().into_iter().flatten().chain([line]);
+        for change in counted.filter(|it| !it["value"].is_null()) {
+            let name = change["field"].as_str().unwrap_or_default();
+            held.entry(name.into()).or_default().0 = text(&change["value"]);
+        }
+        for (name, value) in line["fields"].as_object().into_iter().flatten() {
+            let [own, common] = [&line["field_expires_at_ms"][name], &line["fields_expire_at_ms"]];
+            let time = own.as_u64().or(common.as_u64());
+            match op {
+                "hdel" | "hexpire" => assert!(held.remove(name).is_some(), "{line}"),
+                "httl" => {
+                    let old = std::mem::replace(&mut held.get_mut(name).unwrap().1, time);
+                    assert_ne!(old, time, "{line}");
+                }
+                _ => drop(held.insert(name.clone(), (text(value), time))),
+            }
+        }
+        self.expires = line["expires_at_ms"].as_u64();
+    }
+}
+
+fn lines(local: &Local) -> Vec<Value> {
+    let text = succeeds(hotshard(["tail", "ledger-0"]).current_dir(&local.dir));
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// Sends commands for one key, whose name they leave out. Any may be refused.
+fn send(redis: &mut redis::Connection, key: &str, commands: &[&str]) {
+    for (nth, command) in (0..).zip(commands) {
+        let command = command.replace("FAR", &(FAR + nth).to_string());
+        let mut words = command.split(' ');
+        let _ = redis::cmd(words.next().unwrap()).arg(key).arg(Vec::from_iter(words)).exec(redis);
+    }
+}
+
+const COMMANDS: [&str; 22] = [
+    "SET 5",
+    "SET 6 KEEPTTL",
+    "INCRBY 2",
+    "GETEX PXAT 1",
+    "PERSIST",
+    "PEXPIREAT FAR GT",
+    "HSET a 7 d 8",
+    "HSETNX d 9",
+    "HDEL a d",
+    "HDEL a b c",
+    "HINCRBY a 1",
+    "HINCRBYFLOAT a 0.5",
+    "HS.HSPEND id a 1 b 1",
+    "HSETEX KEEPTTL FIELDS 2 a 3 d 4",
+    "HSETEX PXAT FAR FIELDS 1 b 3",
+    "HSETEX PXAT 1 FIELDS 2 a 3 d 4",
+    "HPEXPIREAT FAR NX FIELDS 3 a b d",
+    "HPEXPIREAT FAR GT FIELDS 2 a b",
+    "HPEXPIREAT 1 XX FIELDS 2 a b",
+    "HPERSIST FIELDS 2 a b",
+    "HGETEX PXAT FAR FIELDS 2 c d",
+    "HGETDEL FIELDS 2 b d",
+];
+
+#[test]
+fn replaying_the_feed_gives_the_values_and_expiries_of_the_store() {
+    let local = Local::with(|spec| spec.ledger = vec!["k:".into()]);
+    let (redis, mut keys) = (&mut local.redis(0), vec!["k:loaded".to_owned(), "k:brief".into()]);
+    let start = ["HSET a 10 b 20 c 30", "HPEXPIREAT FAR FIELDS 1 a", "PEXPIREAT FAR"];
+    for pair in COMMANDS.into_iter().flat_map(|first| COMMANDS.map(|second| [first, second])) {
+        keys.push(format!("k:{pair:?}"));
+        send(redis, keys.last().unwrap(), &[&start[..], &pair].concat());
+    }
+    let row = format!(
+        r#"{{"key": "k:loaded", "fields": {{"a": 1, "b": 2}}, "field_expires_at_ms": {{"a": {FAR}}}}}"#
+    );
+    fs::write(local.path("row.jsonl"), row).unwrap();
+    succeeds(&mut local.command("load row.jsonl"));
+    send(redis, "k:brief", &[&start[..], &["HPEXPIRE 20 FIELDS 1 b"]].concat());
+
+    let store = local.embed();
+    let is_lasting = |it: &(String, Option<u64>)| it.1.is_none_or(|at| at >= FAR);
+    eventually("the field expires", || {
+        Held::in_store(&store, "k:brief").fields.values().all(is_lasting)
+    });
+    let stored = Vec::from_iter(keys.iter().map(|key| (key, Held::in_store(&store, key))));
+    eventually("the feed says what the store has", || {
+        let mut replayed = BTreeMap::<String, Held>::new();
+        for line in lines(&local) {
+            replayed.entry(line["key"].as_str().unwrap().into()).or_default().replay(&line);
+        }
+        let mut all =
+            stored.iter().map(|(key, it)| (key, it, replayed.remove(*key).unwrap_or_default()));
+        all.find(|(_, stored, fed)| *stored != fed).inspect(|it| eprintln!("{it:?}")).is_none()
+    });
+}
+
+/// Sets the key until the ledger has that, and returns all lines.
+fn lines_up_to(local: &Local, key: &str) -> Vec<Value> {
+    eventually("the ledger has a change", || {
+        send(&mut local.redis(0), key, &["SET 1"]);
+        let output = hotshard(["tail", "ledger-0"]).current_dir(&local.dir).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains(key)
+    });
+    lines(local)
+}
+
+#[test]
+fn a_consumer_is_told_when_the_folder_is_replaced_by_a_backup_or_an_empty_one() {
+    let mut local = Local::with(|spec| spec.ledger = vec!["k:".into()]);
+    let restart_after = |local: &mut Local, script: &str| {
+        local.cluster.kill(Role::Ledger, 0).unwrap();
+        succeeds(Command::new("sh").args(["-c", script]).current_dir(&local.dir));
+        local.cluster.restart(Role::Ledger, 0).unwrap();
+    };
+    let place = |line: &Value| (line["block"].as_u64(), line["line"].as_u64());
+    lines_up_to(&local, "k:first");
+    restart_after(&mut local, "cp -r ledger-0 backup");
+    (0..5).for_each(|nth| drop(lines_up_to(&local, &format!("k:{nth}"))));
+    // A ledger that starts tells the cluster at once how far it has come.
+    restart_after(&mut local, "true");
+    for replace in ["mv backup ledger-0", "mkdir ledger-0"] {
+        let had = lines_up_to(&local, &format!("k:before {replace}")).iter().map(place).max();
+        let mut command = hotshard(["tail", "ledger-0", "--follow"]);
+        let mut follower = Running::start(command.current_dir(&local.dir).stdout(Stdio::piped()));
+        BufReader::new(follower.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+
+        restart_after(&mut local, &format!("rm -r ledger-0 && {replace}"));
+        let mut news = lines_up_to(&local, "k:after");
+        news.retain(|line| Some(place(line)) > had);
+        assert_eq!(news.first().map(|line| &line["op"]), Some(&"gap".into()), "{news:?}");
+        assert!(news.iter().any(|line| line["key"] == "k:after"));
+        eventually("the follower fails", || {
+            follower.0.try_wait().unwrap().is_some_and(|status| !status.success())
+        });
+    }
+}
