@@ -2,11 +2,13 @@
 
 use anyhow::{Result, bail, ensure};
 
-use super::expiry::{self, EXPIRES, TTL};
-use super::members::{BASE64, DELETE, Members};
+use super::expiry::{self, EXPIRES, FIELD_EXPIRES, TTL};
+use super::members::{BASE64, DELETE, FIELDS, Members};
 use super::missing::Cell;
 use super::{Notes, quoted};
 
+/// The columns that no flag gives another name.
+pub const FIXED_NAMES: [&str; 6] = [BASE64, DELETE, FIELDS, TTL, EXPIRES, FIELD_EXPIRES];
 pub const QUOTES: [char; 2] = ['"', '\''];
 
 #[derive(Clone, Debug, clap::Args)]
@@ -25,9 +27,8 @@ pub struct ColumnOptions {
 
 impl ColumnOptions {
     pub fn reads(&self, name: &str) -> bool {
-        let fixed = [&*self.key_column, &self.value_column, BASE64, DELETE];
-        let mut all = fixed.into_iter().chain(self.field_columns.iter().map(String::as_str));
-        all.any(|it| plain(it) == plain(name))
+        let chosen = [&self.key_column, &self.value_column].into_iter().chain(&self.field_columns);
+        chosen.map(String::as_str).chain(FIXED_NAMES).any(|it| plain(it) == plain(name))
     }
 
     /// The columns that a file must have, for a message.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use hotshard_format::write::parse_counter;
 
+use super::label::Sign;
 use super::missing::{PLACEHOLDERS, is_missing};
 use super::{Place, Row};
 
@@ -22,6 +23,8 @@ const TOTALS: [&[u8]; 5] = [b"Total", b"TOTAL", b"Totals", b"Grand Total", b"Sum
 pub struct Notes {
     /// The file that is being read, if there are several.
     pub file: Option<PathBuf>,
+    /// What dumps say of themselves, which is judged once all files have been read.
+    pub signs: Vec<Sign>,
     kinds: Vec<&'static str>,
     texts: Vec<String>,
     taken: usize,
@@ -39,6 +42,7 @@ impl Notes {
 
     /// Adds the notes on a later part of the file.
     pub fn append(&mut self, later: Self) {
+        self.signs.extend(later.signs);
         for (remark, text) in later.kinds.into_iter().zip(later.texts) {
             self.add(|| text[..text.len() - remark.len() - " ".len()].into(), remark);
         }
@@ -108,23 +112,24 @@ fn note_value(value: &[u8], at: Place, notes: &mut Notes) {
     }
 }
 
-/// Whether the value by itself looks like what an export made of a counter, or put in its place:
-/// `1200.0`, `2.5E+11`, `$1,200`, `+5`, `-` or `?`.
-pub fn may_be_spoilt_counter(value: &[u8]) -> bool {
-    (!value.iter().any(u8::is_ascii_alphabetic) || is_rounded_number(value)) && is_stand_in(value)
+/// Whether the value is short and no counter, as what an export makes of one is, and what people write in its
+/// place: `1200.0`, `12.50`, `$1,200`, `TBD` or `-`. A missing value is not, since it is stored only on request.
+pub fn is_stand_in(value: &[u8]) -> bool {
+    value.len() <= LONGEST_NUMBER && parse_counter(value).is_none() && !is_missing(value)
 }
 
-/// Whether the value is short text that would be out of place among counters. A fraction such as
-/// `0.75` is not, and nor is a missing value, which is stored only on request.
-pub fn is_stand_in(value: &[u8]) -> bool {
-    let is_fraction = || {
-        let text = str::from_utf8(value).unwrap_or_default();
-        text.parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
-    };
-    value.len() <= LONGEST_NUMBER
-        && parse_counter(value).is_none()
-        && (is_rounded_number(value) || is_formatted_number(value) || !is_fraction())
-        && !is_missing(value)
+/// Whether a stand-in would replace a counter. A score that was -1, 0 or 1 may well become a fraction.
+pub fn spoils_counter(new: &[u8], old: &[u8]) -> bool {
+    let number = str::from_utf8(new).ok().and_then(|text| text.parse::<f64>().ok());
+    let is_score = number.is_some_and(|number| number != 0.0 && number.abs() < 1.0);
+    parse_counter(old).is_some_and(|old| !(is_score && (-1..=1).contains(&old)))
+}
+
+/// Whether mere punctuation would replace something else than, say, the list that `[]` empties.
+pub fn spoils_text(new: &[u8], old: &[u8]) -> bool {
+    let is_mark = |c: char| c.is_ascii_punctuation() || " –—…".contains(c);
+    str::from_utf8(new).is_ok_and(|new| !new.is_empty() && new.chars().all(is_mark))
+        && new.first() != old.first()
 }
 
 /// A whole number as a data frame or a spreadsheet shows it: `1200.0`, `1,200` or `1 200`.

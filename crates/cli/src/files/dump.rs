@@ -1,7 +1,8 @@
 //! The dump format. Numbers are little-endian.
 //!
 //! ```text
-//! file  = "hotshard dump\n" version:u16 era:u64 block* end
+//! file  = "hotshard dump\n" version:u16 era:u64 label block* end
+//! label = part:u32 parts:u32 began_at_ms:u64
 //! block = length:u32 checksum:u64 entry+        length counts the entries' bytes
 //! end   = 0:u32      checksum:u64
 //! entry = kind:u8 key_length:u16 value_length:u32 expires_at_ms:u64 key value      0 is never
@@ -10,10 +11,10 @@
 //! Kind 0 is a string. Kind 1 is a hash, whose value is a name and a value for each field, each of
 //! them after its length in LEB128. From version 4 on, [marks](hotshard_format::fields) say when
 //! fields expire. In version 1 an entry has no kind, and is a string. Versions 1
-//! and 2 have no [`Era`].
+//! and 2 have no [`Era`], and those before 5 no [`Label`].
 //!
 //! A checksum is XXH3-64 of the block's entries, seeded with the checksum before it; the first seed
-//! is the version xor the era. So a block that is changed, lost, repeated or out of place is caught, and so is
+//! is the checksum of the label, seeded with the version xor the era, or without a label just that. So a block that is changed, lost, repeated or out of place is caught, and so is
 //! a file that ends early.
 
 use std::io::{self, BufRead, Read, Write};
@@ -26,12 +27,13 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::label::{Label, Sign};
 use super::{MAX_ROW_BYTES, Notes, Row, Rows, buffered, compression, head, jsonl, peek};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
 /// How the extension begins that an earlier dump gets if it must be kept.
 pub const KEPT: &str = "kept-";
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 /// By their numbers in an entry.
 const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
 
@@ -43,7 +45,7 @@ const MAX_BLOCK: usize = 2 << 20;
 #[derive(PartialEq, Eq)]
 pub enum Earlier {
     Empty,
-    /// In either format. It has no era if it is old or damaged.
+    /// In either format. It has no era if it is damaged, or if an older release made it, which may not read a new one.
     Dump(Option<Era>),
     Other,
 }
@@ -55,12 +57,22 @@ impl Earlier {
             return Ok(Self::Empty);
         }
         if head(&input).starts_with(MAGIC) {
-            return Ok(Self::Dump(Reader::new(input).ok().and_then(|dump| dump.era)));
+            return Ok(Self::Dump(
+                Reader::new(input).ok().filter(|it| it.version == VERSION).and_then(|it| it.era),
+            ));
         }
         let mut line = Vec::new();
         buffered(input.take(MAX_ROW_BYTES as u64)).read_until(b'\n', &mut line)?;
-        Ok(jsonl::era_of(&line).map_or(Self::Other, |era| Self::Dump(Some(era))))
+        Ok(match jsonl::signs_of(&line).as_deref() {
+            None => Self::Other,
+            Some([Sign::Start(label), ..]) => Self::Dump(Some(label.era)),
+            Some(_) => Self::Dump(None),
+        })
     }
+}
+
+fn encode(Label { part, parts, began, .. }: Label) -> Vec<u8> {
+    [&part.to_le_bytes()[..], &parts.to_le_bytes(), &began.0.to_le_bytes()].concat()
 }
 
 pub struct Writer<W> {
@@ -70,10 +82,13 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut output: W, Era(era): Era) -> io::Result<Self> {
-        output
-            .write_all(&[MAGIC.as_slice(), &VERSION.to_le_bytes(), &era.to_le_bytes()].concat())?;
-        Ok(Self { output, block: Vec::new(), checksum: u64::from(VERSION) ^ era })
+    pub fn new(mut output: W, label: Label) -> io::Result<Self> {
+        let (Era(era), label) = (label.era, encode(label));
+        output.write_all(
+            &[&MAGIC[..], &VERSION.to_le_bytes(), &era.to_le_bytes(), &label].concat(),
+        )?;
+        let checksum = xxh3_64_with_seed(&label, u64::from(VERSION) ^ era);
+        Ok(Self { output, block: Vec::new(), checksum })
     }
 
     /// Adds an entry that came from the store, and so is within its limits.
@@ -112,6 +127,7 @@ pub struct Reader<R> {
     input: R,
     version: u16,
     era: Option<Era>,
+    label: Option<Label>,
     /// How much of the file has been read.
     offset: u64,
     block: Vec<u8>,
@@ -122,8 +138,8 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn new(input: R) -> Result<Self> {
-        let (version, era, offset, block, taken, checksum) = Default::default();
-        let mut reader = Self { input, version, era, offset, block, taken, checksum };
+        let (version, era, label, offset, block, taken, checksum) = Default::default();
+        let mut reader = Self { input, version, era, label, offset, block, taken, checksum };
         ensure!(&reader.array()? == MAGIC, "this is not a hotshard dump, or its start is damaged");
         let version = u16::from_le_bytes(reader.array()?);
         ensure!(
@@ -134,6 +150,12 @@ impl<R: Read> Reader<R> {
         if version >= 3 {
             let era = u64::from_le_bytes(reader.array()?);
             (reader.era, reader.checksum) = (Some(Era(era)), reader.checksum ^ era);
+        }
+        if let Some(era) = reader.era.filter(|_| version >= 5) {
+            let [part, parts] = [reader.array()?, reader.array()?].map(u32::from_le_bytes);
+            let began = UnixMillis(u64::from_le_bytes(reader.array()?));
+            let label = *reader.label.insert(Label { era, part, parts, began });
+            reader.checksum = xxh3_64_with_seed(&encode(label), reader.checksum);
         }
         Ok(reader)
     }
@@ -175,8 +197,11 @@ impl<R: Read> Reader<R> {
 }
 
 impl<R: Read> Rows for Reader<R> {
-    fn next_row(&mut self, _: &mut Notes) -> Result<Option<Row<'_>>> {
+    fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         if self.taken == self.block.len() && !self.next_block()? {
+            notes
+                .signs
+                .extend(self.label.into_iter().flat_map(|it| [Sign::Start(it), Sign::End(it)]));
             return Ok(None);
         }
         let mut rest = &self.block[self.taken..];

@@ -24,7 +24,7 @@ const LATEST_MILLIS: u64 = 253_402_387_200_000;
 const TOO_LONG_SECONDS: u64 = 1_000_000_000;
 
 /// What Redis gives for a key with no expiry.
-const NEVER: &[u8] = b"-1";
+pub const NEVER: &[u8] = b"-1";
 /// That, and how databases and R export a missing number.
 const ABSENT: [&[u8]; 6] = [b"", br"\N", b"NULL", b"null", b"NA", NEVER];
 

@@ -9,12 +9,12 @@ use anyhow::Result;
 use hotshard_format::fields::Fields;
 use hotshard_format::record::{Content, Kind};
 use hotshard_format::write::{Expiry, parse_counter};
-use memchr::memchr;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::distinct::Distinct;
-use super::doubts::is_stand_in;
+use super::doubts::{is_stand_in, spoils_counter, spoils_text};
 use super::expiry::TTL;
+use super::label::Sign;
 use super::{Notes, Place, Row, Rows, quoted};
 
 /// The most names that are learnt. A file with that many is taken to have all names.
@@ -31,7 +31,10 @@ pub struct Gaps {
     pub expiry: ExpiryGap,
     /// Other hashes in the file have fields that it has not.
     pub fields: bool,
-    /// A value is no counter, though it looks nearly like one or other rows have one in its place.
+    /// Whether it has a place for the expiries of fields, and the [bits](field_bit) of those that it leaves blank.
+    pub field_expiry: ExpiryGap,
+    pub untimed_fields: u64,
+    /// A value is short and no counter, as what people write in place of one is.
     pub digits: bool,
 }
 
@@ -45,25 +48,35 @@ pub enum ExpiryGap {
     Blank,
 }
 
-/// What some row of a file has. Exporters of JSON leave out a member that is null, and people write
-/// any word for a number that they lack, so only the other rows show that something is missing.
+/// What some row of a file has. Exporters of JSON leave out a member that is null, so only the other
+/// rows show that something is missing.
 #[derive(Clone, Debug, Default)]
 pub struct Columns {
     has_expiry: bool,
+    has_field_expiry: bool,
     /// The hashes of the fields' names.
     names: BTreeSet<u64>,
-    /// Those of the fields that hold a counter, and of the keys that do, up to their first colon.
-    counters: BTreeSet<u64>,
     /// Those that some row stores, as far as [`Self::of`] has read.
     pub keys: Distinct,
     /// Of the keys and values of those rows.
     pub bytes: u64,
+    /// What dumps have said of themselves.
+    pub signs: Vec<Sign>,
 }
 
-fn add(names: &mut BTreeSet<u64>, name: u64) {
-    if names.len() < MOST_NAMES {
-        names.insert(name);
+impl ExpiryGap {
+    /// Learns whether any row has a place for the expiry. If one has, this row's is blank too.
+    fn compare(&mut self, has_place: &mut bool) {
+        *has_place |= *self != Self::Unmentioned;
+        if *has_place && *self == Self::Unmentioned {
+            *self = Self::Blank;
+        }
     }
+}
+
+/// The last bit stands for all further fields.
+pub fn field_bit(nth: usize) -> u64 {
+    1 << nth.min(63)
 }
 
 impl Columns {
@@ -77,42 +90,31 @@ impl Columns {
                 columns.bytes += (row.key.len() + row.value.len()) as u64;
             }
         }
-        Ok(columns)
+        Ok(Self { signs: notes.signs, ..columns })
     }
 
     /// Learns from the row, and marks what it lacks of all that has been learnt.
     pub fn compare(&mut self, row: &mut Row) {
         let Some(gaps) = &mut row.gaps else { return };
-        self.has_expiry |= gaps.expiry != ExpiryGap::Unmentioned;
-        if self.has_expiry && gaps.expiry == ExpiryGap::Unmentioned {
-            gaps.expiry = ExpiryGap::Blank;
-        }
+        gaps.expiry.compare(&mut self.has_expiry);
         if row.kind == Kind::String {
-            let family = &row.key[..memchr(b':', &row.key).unwrap_or(0)];
-            gaps.digits |= self.stands_among_counters(xxh3_64(family), &row.value);
             return;
         }
+        gaps.field_expiry.compare(&mut self.has_field_expiry);
         let mut count = 0;
-        for (name, value) in Fields::new(&row.value).iter() {
-            let name = xxh3_64(name);
-            add(&mut self.names, name);
-            gaps.digits |= self.stands_among_counters(name, value);
+        for (name, _) in Fields::new(&row.value).iter() {
+            if self.names.len() < MOST_NAMES {
+                self.names.insert(xxh3_64(name));
+            }
             count += 1;
         }
         gaps.fields = count < self.names.len() || self.names.len() >= MOST_NAMES;
     }
 
-    fn stands_among_counters(&mut self, place: u64, value: &[u8]) -> bool {
-        if parse_counter(value).is_some() {
-            add(&mut self.counters, place);
-            return false;
-        }
-        (self.counters.contains(&place) || self.counters.len() >= MOST_NAMES) && is_stand_in(value)
-    }
-
     pub fn merge(mut self, other: Self) -> Self {
         self.names.extend(other.names);
-        self.counters.extend(other.counters);
+        self.has_field_expiry |= other.has_field_expiry;
+        self.signs.extend(other.signs);
         self.keys.merge(&other.keys);
         self.bytes += other.bytes;
         Self { has_expiry: self.has_expiry || other.has_expiry, ..self }
@@ -124,13 +126,29 @@ impl Row<'_> {
         self.gaps.is_some_and(|gaps| gaps.value)
     }
 
-    /// Whether there is a live key that it could [harm](Self::harm_to).
+    /// Whether there is a live key that it could [harm](Self::harm_to), or [take something](Self::note_loss) from.
     pub fn may_harm(&self) -> bool {
-        let gaps = self.gaps.unwrap_or_default();
-        match self.merges {
-            _ if self.deletes() => gaps.columns,
-            true => gaps.columns || gaps.digits,
-            false => gaps.columns || gaps.digits || gaps.fields || gaps.expiry == ExpiryGap::Blank,
+        let Some(gaps) = self.gaps else { return false };
+        let may_take = self.kind == Kind::Hash || gaps.expiry == ExpiryGap::Blank;
+        gaps.columns || !self.deletes() && (gaps.digits || may_take && !self.merges)
+    }
+
+    /// Notes what a key loses by being replaced, where that may well be meant. A value that is not known is empty.
+    pub fn note_loss(&self, live: Content<'_>, mut note: impl FnMut(String, &'static str)) {
+        let Some(Gaps { at, .. }) = self.gaps.filter(|_| !self.merges && !self.deletes()) else {
+            return;
+        };
+        let key = || format!("{at}: the key {}", quoted(&self.key));
+        if self.kind != live.kind {
+            note(key(), "changes between a string and a hash; so may others");
+        } else if self.kind == Kind::Hash
+            && let new = BTreeSet::from_iter(Fields::new(&self.value).iter().map(|it| it.0))
+            && let Some((name, _)) = Fields::new(live.value).iter().find(|it| !new.contains(it.0))
+        {
+            note(
+                format!("{} loses the field {},", key(), quoted(name)),
+                "which its row lacks; so may others. --merge keeps such fields",
+            );
         }
     }
 
@@ -148,13 +166,19 @@ impl Row<'_> {
     pub fn harm_to(&self, live: Content<'_>) -> Option<String> {
         let (gaps, key) = (self.gaps.unwrap_or_default(), quoted(&self.key));
         let spoils = |new: &[u8], old: &[u8]| {
-            (gaps.digits && parse_counter(old).is_some() && is_stand_in(new)).then(|| {
-                let (new, old) = (quoted(new), quoted(old));
-                format!(
-                    "the value {new} is no counter, and would replace the counter {old} of {key}. \
-                     Write it in plain digits"
-                )
-            })
+            let (what, whose, fix) = match gaps.digits && is_stand_in(new) {
+                true if spoils_counter(new, old) => {
+                    ("is no counter", "counter", "Write it in plain digits")
+                }
+                true if spoils_text(new, old) => {
+                    ("looks like a placeholder", "value", "Fill it in")
+                }
+                _ => return None,
+            };
+            let (new, old) = (quoted(new), quoted(old));
+            Some(format!(
+                "the value {new} {what}, and would replace the {whose} {old} of {key}. {fix}"
+            ))
         };
         let loses_expiry = live.expires.is_some() && self.expiry == Expiry::Never;
         match (self.kind, live.kind) {
@@ -170,12 +194,30 @@ impl Row<'_> {
                  -1 as {TTL} for none"
             )),
             (Kind::String, Kind::String) => spoils(&self.value, live.value),
+            (Kind::String, Kind::Hash) => spoils_text(&self.value, b"").then(|| {
+                let new = quoted(&self.value);
+                format!("the value {new} looks like a placeholder, and would replace the hash {key}. Fill it in")
+            }),
+            (Kind::Hash, Kind::String) => parse_counter(live.value).map(|old| {
+                format!("fields would replace the counter {old} of {key}. Mend the row")
+            }),
             (Kind::Hash, Kind::Hash) => {
-                let new = BTreeMap::from_iter(Fields::new(&self.value).iter());
-                Fields::new(live.value).iter().find_map(|(name, old)| match new.get(name) {
-                    Some(new) => spoils(new, old),
+                let new = Fields::new(&self.value).entries().enumerate();
+                let new = BTreeMap::from_iter(new.map(|(nth, it)| (it.name, (field_bit(nth), it))));
+                let may_be_blank = !self.merges && gaps.field_expiry == ExpiryGap::Blank;
+                Fields::new(live.value).entries().find_map(|old| match new.get(old.name) {
+                    Some((bit, new))
+                        if may_be_blank && gaps.untimed_fields & bit != 0 && new.expires.is_none() && old.expires.is_some() =>
+                    {
+                        Some(format!(
+                            "the expiry of the field {} is missing, so in {key} it would lose the one that \
+                             it has. Fill it in, with -1 for none",
+                            quoted(old.name)
+                        ))
+                    }
+                    Some((_, new)) => spoils(new.value, old.value),
                     None => (gaps.fields && !self.merges).then(|| {
-                        let (name, old) = (quoted(name), quoted(old));
+                        let (name, old) = (quoted(old.name), quoted(old.value));
                         format!(
                             "the field {name} is missing, so {key} would lose its value {old}. \
                              Fill it in"
@@ -183,7 +225,6 @@ impl Row<'_> {
                     }),
                 })
             }
-            _ => None,
         }
     }
 }

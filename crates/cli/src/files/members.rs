@@ -2,6 +2,7 @@
 //! so one rule judges their missing and doubtful values.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_control::Era;
@@ -12,7 +13,7 @@ use hotshard_format::write::Expiry;
 use indexmap::IndexMap;
 
 use super::expiry::{self, FIELD_EXPIRES};
-use super::gaps::ExpiryGap;
+use super::gaps::{ExpiryGap, field_bit};
 use super::missing::{Cell, SKIP_HINT};
 use super::{Gaps, Notes, Options, Place, Row, doubts, quoted};
 
@@ -29,7 +30,8 @@ pub struct Members<'a> {
     pub value: Cell<'a>,
     pub base64: Cell<'a>,
     pub fields: Option<Named<'a>>,
-    pub field_expiries: Named<'a>,
+    /// `None` if the row has no place for them.
+    pub field_expiries: Option<Named<'a>>,
     pub delete: Cell<'a>,
     pub expiry: (Expiry, ExpiryGap),
     /// It has fewer columns than the header.
@@ -44,21 +46,43 @@ impl<'a> Members<'a> {
         if !is_exact {
             doubts::refuse_spoilt_key(&self.key)?;
         }
+        let (field_expiry, untimed_fields) = self.field_gaps();
         let content = self.take_content(is_exact, at, options, notes)?;
         let (expiry, gap) = self.expiry;
         let (value, columns) = (content.is_none(), self.is_short);
-        let mut gaps = Gaps { at, value, columns, expiry: gap, ..Gaps::default() };
+        let mut gaps = Gaps {
+            at,
+            value,
+            columns,
+            expiry: gap,
+            field_expiry,
+            untimed_fields,
+            ..Gaps::default()
+        };
         let (kind, value) = content.unwrap_or_default();
         let mut row = Row { key: self.key, kind, value, expiry, era: self.era, ..Row::default() };
         if gaps.value {
             let key = || format!("{at}: the key {}", quoted(&row.key));
             notes.add(key, "lacks a value, and is left as it is; so are others like it");
         } else if !is_exact {
-            gaps.digits = row.values().any(doubts::may_be_spoilt_counter);
+            gaps.digits = row.values().any(doubts::is_stand_in);
             doubts::note_row(&row, at, notes);
         }
         row.gaps = self.era.is_none().then_some(gaps);
         row.within_limits()
+    }
+
+    /// Whether the row has a place for fields' expiries, and the fields of which it does not say that they have none.
+    fn field_gaps(&self) -> (ExpiryGap, u64) {
+        let Some(expiries) = &self.field_expiries else {
+            return (ExpiryGap::Unmentioned, u64::MAX);
+        };
+        let lasting =
+            expiries.iter().filter(|(_, it)| it.as_written().trim_ascii() == expiry::NEVER);
+        let lasting = BTreeSet::from_iter(lasting.map(|(name, _)| name));
+        let others =
+            self.fields.iter().flatten().enumerate().filter(|(_, it)| !lasting.contains(&it.0));
+        (ExpiryGap::Blank, others.fold(0, |bits, (nth, _)| bits | field_bit(nth)))
     }
 
     /// `None` if the row is to be skipped.
@@ -114,7 +138,7 @@ impl<'a> Members<'a> {
 
     fn expiries(&mut self) -> Result<IndexMap<Bytes<'a>, UnixMillis>> {
         let mut times = IndexMap::new();
-        for (name, cell) in self.field_expiries.drain(..) {
+        for (name, cell) in self.field_expiries.take().unwrap_or_default() {
             let time = expiry::time(cell.as_written(), self.era.is_some())
                 .with_context(|| format!("the field {}", quoted(&name)))?;
             times.extend(time.map(|time| (name, time)));

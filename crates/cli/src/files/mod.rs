@@ -12,6 +12,7 @@ pub mod folders;
 mod format;
 mod gaps;
 pub mod jsonl;
+pub mod label;
 mod members;
 mod missing;
 mod parquet;
@@ -204,12 +205,13 @@ pub fn open<'a>(
     let chosen = options.format.or(Format::of_binary(head(&input))?);
     match chosen.unwrap_or_else(|| Format::named_by(path)) {
         Format::Dump => return Ok(Box::new(dump::Reader::new(input)?)),
+        _ if head(&input).is_empty() => bail!(Empty),
         Format::Parquet if chosen.is_some() => bail!(
             "this is a Parquet file, which is read from its end. Give its path, with no pipe and no \
              compression around it"
         ),
         Format::Parquet => bail!("this is not a Parquet file, or its start is damaged"),
-        Format::Csv | Format::Jsonl => ensure!(!head(&input).is_empty(), Empty),
+        Format::Csv | Format::Jsonl => {}
     }
     let input = peek(text::decoded(input), format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {

@@ -10,6 +10,8 @@ use super::*;
 mod missing;
 mod pipelines;
 
+const LABEL: label::Label = label::Label { era: Era(7), part: 1, parts: 1, began: UnixMillis(9) };
+
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
@@ -44,7 +46,7 @@ fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
 
 fn dump_of(rows: &[Row]) -> Vec<u8> {
     let mut file = Vec::new();
-    let mut writer = dump::Writer::new(&mut file, hotshard_control::Era(7)).unwrap();
+    let mut writer = dump::Writer::new(&mut file, LABEL).unwrap();
     for row in rows {
         let expires = if let Expiry::At(at) = row.expiry { Some(at) } else { None };
         writer
@@ -178,7 +180,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
-        ("a.dump", b"hotshard dump\n\x05\0", "the dump has version 5"),
+        ("a.dump", b"hotshard dump\n\x06\0", "the dump has version 6"),
         ("a.jsonl", b"{\"key\":1,\"fields\":{}}", "line 1: a hash needs at least one field"),
         (
             "a.jsonl",

@@ -13,7 +13,9 @@ use crate::files::Row;
 
 /// For all streams together. They take about 300 MB.
 const MOST_KEYS: usize = 28_000_000;
-const FATE_BITS: u32 = 2;
+const FATE_BITS: u32 = 3;
+/// Among those bits: the key was absent until the transfer stored it.
+const NEW: u64 = 4;
 
 /// What a row did to its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,7 @@ impl Seen {
     }
 
     fn fate(self) -> usize {
-        self.0 as usize % (1 << FATE_BITS)
+        (self.0 % NEW) as usize
     }
 }
 
@@ -110,19 +112,35 @@ impl Census {
         xxh3_64(key)
     }
 
-    /// A key's rows must come in the order in which they applied.
+    pub fn has(&self, hash: u64) -> bool {
+        self.seen.contains(&Seen::new(hash, Fate::Stored))
+    }
+
+    /// Whether the key is known to have been absent until an earlier row stored it.
+    pub fn is_new(&self, hash: u64) -> bool {
+        self.seen.get(&Seen::new(hash, Fate::Stored)).is_some_and(|seen| seen.0 & NEW != 0)
+    }
+
     pub fn add(&mut self, hash: u64, fate: Fate) {
+        self.add_row(hash, fate, false);
+    }
+
+    /// A key's rows must come in the order in which they applied.
+    pub fn add_row(&mut self, hash: u64, fate: Fate, was_absent: bool) {
         self.rows[fate as usize] += 1;
         if hash.trailing_zeros() < self.halvings {
             return;
         }
-        let row = Seen::new(hash, fate);
+        let row = Seen(Seen::new(hash, fate).0 | (u64::from(was_absent) * NEW));
         let moot = match fate {
             Fate::Existed => (!self.seen.insert(row)).then_some(row),
             Fate::Stored | Fate::Expired | Fate::Deleted => self.seen.replace(row),
         };
         if let Some(moot) = moot {
             self.moot[moot.fate()] += 1 << self.halvings;
+            if fate != Fate::Existed && (moot.0 ^ row.0) & NEW != 0 {
+                self.seen.replace(Seen(row.0 ^ NEW));
+            }
         } else if self.seen.len() > self.most {
             self.halvings += 1;
             let is_followed = |seen: &Seen| seen.key().trailing_zeros() >= self.halvings;

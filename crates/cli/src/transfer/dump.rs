@@ -27,6 +27,7 @@ use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
 use super::{pipeline, progress_bar};
 use crate::files::compression::{Packing, plain_name};
 use crate::files::dump::Writer;
+use crate::files::label::Label;
 use crate::files::{self, Notes, extension, jsonl};
 use crate::output::{Output, note};
 use crate::signals::Stop;
@@ -56,7 +57,7 @@ enum Format {
 #[derive(clap::Args)]
 pub struct Args {
     /// The file to write; - for standard output. An earlier dump is replaced only by a whole one,
-    /// and is kept as FILE.kept-N if data may have been lost since. A name that ends in .gz or
+    /// and is kept as FILE.kept-N if an older release made it or data may have been lost since. A name that ends in .gz or
     /// .zst is compressed
     file: PathBuf,
     /// The file's format [default: jsonl if it is named so, else dump]
@@ -123,7 +124,10 @@ fn to_file(args: &Args) -> Result<Summary> {
     let mut notes = Notes::default();
     if let Some(kept) = draft.commit(era)? {
         let earlier = || format!("the earlier dump is kept as {},", kept.display());
-        notes.add(earlier, "since data may have been lost after it was made");
+        notes.add(
+            earlier,
+            "since an older release made it, or data may have been lost after it was made",
+        );
     }
     notes.fresh().iter().for_each(note);
     Ok(summary.with_notes(notes))
@@ -140,9 +144,10 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let page_keys = pace.as_ref().map_or(PAGE_KEYS, |it| it.step(PACE_STEPS).min(PAGE_KEYS)) as u32;
     let shards = Shards { left: Mutex::new(all), page_keys };
     let mut output = Packing::new(output, &args.file)?;
+    let label = Label { era, part: part.get(), parts: parts.get(), began: files::now() };
     let mut writer = match args.format()? {
-        Format::Dump => Sink::Dump(Writer::new(output.writer(), era)?),
-        Format::Jsonl => Sink::Jsonl(output.writer(), era),
+        Format::Dump => Sink::Dump(Writer::new(output.writer(), label)?),
+        Format::Jsonl => Sink::Jsonl(jsonl::dump::Writer::new(output.writer(), label)),
     };
     let (progress, counts) = thread::scope(|scope| {
         let (sender, pages) = mpsc::sync_channel(QUEUED_PAGES);
@@ -166,21 +171,21 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
 
 enum Sink<W> {
     Dump(Writer<W>),
-    Jsonl(W, Era),
+    Jsonl(jsonl::dump::Writer<W>),
 }
 
 impl<W: Write> Sink<W> {
     fn add(&mut self, record: Record) -> io::Result<()> {
         match self {
             Self::Dump(writer) => writer.add(record),
-            Self::Jsonl(output, era) => jsonl::dump::write(output, record, *era),
+            Self::Jsonl(writer) => writer.add(record),
         }
     }
 
     fn finish(self) -> io::Result<()> {
         match self {
             Self::Dump(writer) => writer.finish(),
-            Self::Jsonl(mut output, _) => output.flush(),
+            Self::Jsonl(writer) => writer.finish(),
         }
     }
 }

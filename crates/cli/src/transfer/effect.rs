@@ -48,15 +48,17 @@ fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
     Write::Atomic(steps)
 }
 
+/// Whether the row deletes its key, or has only what has expired by `now`.
+pub fn leaves_nothing(row: &Row, now: UnixMillis) -> bool {
+    let mut fields = Fields::new(&row.value).entries();
+    matches!(row.expiry, Expiry::At(at) if at <= now)
+        || row.kind == Kind::Hash && fields.all(|field| field.expires.is_some_and(|at| at <= now))
+}
+
 /// Whether a key that is `live` now is just as the row would have left it at some time `during` the load.
 pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMillis>) -> bool {
     let (began, now) = during.into_inner();
-    let has_passed = |at: Option<UnixMillis>| at.is_some_and(|at| at <= now);
-    let given = || Fields::new(&row.value).entries();
-    let Some(live) = live else {
-        return matches!(row.expiry, Expiry::At(at) if at <= now)
-            || row.kind == Kind::Hash && given().all(|field| has_passed(field.expires));
-    };
+    let Some(live) = live else { return leaves_nothing(row, now) };
     let has_expiry = match row.expiry {
         Expiry::Keep => true,
         Expiry::Never => live.expires.is_none(),
@@ -68,11 +70,12 @@ pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMi
     let has_fields = || {
         let mut held =
             BTreeMap::from_iter(Fields::new(live.value).entries().map(|it| (it.name, it)));
-        let has_all = given().all(|field| match held.remove(field.name) {
-            Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
-            Some(held) => (held.value, held.expires) == (field.value, field.expires),
-            None => has_passed(field.expires),
-        });
+        let has_all =
+            Fields::new(&row.value).entries().all(|field| match held.remove(field.name) {
+                Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
+                Some(held) => (held.value, held.expires) == (field.value, field.expires),
+                None => field.expires.is_some_and(|at| at <= now),
+            });
         has_all && (row.merges || held.is_empty())
     };
     has_expiry

@@ -68,8 +68,9 @@ pub fn run(args: Args) -> Result<()> {
     let (start, mut notes) = (Instant::now(), Notes::default());
     let files = files::folders::files(&args.paths, &args.reading, &mut notes)?;
     let mut source = Source::new(&files, &args.reading, notes);
+    source.needs_all_parts = files.len() > 1 || files != args.paths;
     if args.dry_run {
-        let (summary, preview) = dry_run(source)?;
+        let (summary, preview) = dry_run(source, args.if_absent)?;
         let summary = summary.timed(start.elapsed());
         return args.output.report(&summary, preview + &summary.of_check(args.if_absent));
     }
@@ -83,13 +84,17 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Tells what loading the files into an empty store would do, and gives their first rows as text.
-fn dry_run(mut source: Source) -> Result<(Summary, String)> {
+fn dry_run(mut source: Source, if_absent: bool) -> Result<(Summary, String)> {
     let (mut census, mut preview) = (Census::new(1), String::new());
     source.read("checking", |_, number, row| {
         if number <= PREVIEW_ROWS {
             preview += &describe(row);
         }
-        census.add(Census::hash(&row.key), Fate::of_storing(row));
+        let hash = Census::hash(&row.key);
+        census.add(
+            hash,
+            if if_absent && census.has(hash) { Fate::Existed } else { Fate::of_storing(row) },
+        );
         Ok(())
     })?;
     Ok((source.summary(census.counts()), preview))
@@ -180,10 +185,9 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         );
         Ok(counts)
     });
-    let counts = counts.and_then(|counts| match args.reading.skip_missing {
-        true => Ok(counts),
-        false => spared.refuse(source.files).map(|()| counts),
-    });
+    let spared = spared.report(source.files, args.reading.skip_missing, &mut source.notes);
+    source.notes.fresh().iter().for_each(note);
+    let counts = counts.and_then(|counts| spared.map(|()| counts));
     // No other failure may hide these rows, since it would be taken as a reason to load them again.
     let counts = match (counts, in_doubt.refuse()) {
         (Err(error), Err(doubt)) => bail!("{error:#}. Also, {doubt}"),

@@ -13,6 +13,7 @@ use super::census::Counts;
 use super::summary::Summary;
 use super::{Progress, progress_bar};
 use crate::files::ahead::Ahead;
+use crate::files::label::{self, Sign};
 use crate::files::parts::{self, PART_BYTES, Parts};
 use crate::files::{self, Columns, Empty, Notes, Options, Row, Rows};
 use crate::output::note;
@@ -35,13 +36,25 @@ pub struct Source<'a> {
     pub skipped: u64,
     pub progress: Progress,
     pub rows_between_updates: u64,
+    /// A part of a dump is not meant to be loaded without the others.
+    pub needs_all_parts: bool,
 }
 
 impl<'a> Source<'a> {
     pub fn new(files: &'a [PathBuf], options: &'a Options, notes: Notes) -> Self {
-        let (columns, parts, skipped, progress) = Default::default();
+        let (columns, parts, skipped, progress, needs_all_parts) = Default::default();
         let rows_between_updates = ROWS_BETWEEN_UPDATES;
-        Self { files, options, notes, columns, parts, skipped, progress, rows_between_updates }
+        Self {
+            files,
+            options,
+            notes,
+            columns,
+            parts,
+            skipped,
+            progress,
+            rows_between_updates,
+            needs_all_parts,
+        }
     }
 
     fn bar(&self, verb: &'static str) -> Result<ProgressBar> {
@@ -96,7 +109,18 @@ impl<'a> Source<'a> {
             self.columns = columns.merge(std::mem::take(&mut self.columns));
             self.parts.extend(cut);
         }
-        Ok(())
+        match self.files.iter().any(|path| is_pipe(path)) {
+            true => Ok(()),
+            false => self.check_dumps(&self.columns.signs, &mut Notes::default()),
+        }
+    }
+
+    fn check_dumps(&self, signs: &[Sign], notes: &mut Notes) -> Result<()> {
+        if self.options.as_written {
+            Ok(())
+        } else {
+            label::check(signs, self.needs_all_parts, notes)
+        }
     }
 
     /// About how many distinct keys the check has found to store, and the bytes of their rows.
@@ -110,8 +134,7 @@ impl<'a> Source<'a> {
         threads: usize,
         bar: &ProgressBar,
     ) -> Result<(Columns, Option<Parts>)> {
-        // A pipe can be read only once.
-        if path == Path::new("-") || path.exists() && !path.is_file() {
+        if is_pipe(path) {
             return Ok(Default::default());
         }
         let count = length(path).unwrap_or(0).div_ceil(PART_BYTES);
@@ -139,6 +162,7 @@ impl<'a> Source<'a> {
             .with_context(|| path.display().to_string())?;
         }
         notes.file = None;
+        self.check_dumps(&std::mem::take(&mut notes.signs), &mut notes)?;
         self.notes = notes;
         Ok(())
     }
@@ -199,6 +223,11 @@ impl<'a> Source<'a> {
         self.notes.fresh().iter().for_each(note);
         summary.with_skipped(self.skipped).with_notes(self.notes)
     }
+}
+
+/// A pipe can be read only once.
+fn is_pipe(path: &Path) -> bool {
+    path == Path::new("-") || path.exists() && !path.is_file()
 }
 
 fn length(path: &Path) -> Option<u64> {

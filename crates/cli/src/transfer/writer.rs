@@ -15,7 +15,9 @@ use anyhow::{Context, Result};
 use hotshard_client::{
     Done, Error, Expiry, Job, Kind, Outcome, Pipeline, REQUEST_LIMIT, Store, UnixMillis, Write,
 };
-use rustc_hash::FxHashMap;
+use hotshard_format::record::Content;
+use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::census::{Census, Counts, Fate};
 use super::effect;
@@ -155,7 +157,11 @@ struct Writer<'a> {
     in_doubt: &'a InDoubt,
     began: UnixMillis,
     /// Of the rows that have just ended. The census takes them together, so that its cache misses overlap.
-    fates: Vec<(u64, Fate)>,
+    /// With each, whether its key was absent.
+    fates: Vec<(u64, Fate, bool)>,
+    census: Census,
+    /// With [`Live::Keep`], the long hashes of the keys whose first rows leave nothing that would stop later ones.
+    ended: FxHashSet<u128>,
 }
 
 /// Stores every row that `batches` brings, and returns once all are acknowledged.
@@ -164,16 +170,26 @@ pub fn run(
     batches: Receiver<Batch>,
     live: Live<'_>,
     in_doubt: &InDoubt,
-    mut census: Census,
+    census: Census,
 ) -> Result<Counts> {
-    let (flights, retries, held_bytes, fates) = Default::default();
+    let (flights, retries, held_bytes, fates, ended) = Default::default();
     let pipeline = pipeline(store);
-    let mut writer =
-        Writer { pipeline, flights, retries, held_bytes, live, in_doubt, began: now(), fates };
+    let mut writer = Writer {
+        pipeline,
+        flights,
+        retries,
+        held_bytes,
+        live,
+        in_doubt,
+        began: now(),
+        fates,
+        census,
+        ended,
+    };
     let mut results = Vec::new();
     loop {
         if writer.flights.is_empty() {
-            let Ok(batch) = batches.recv() else { return Ok(census.counts()) };
+            let Ok(batch) = batches.recv() else { return Ok(writer.census.counts()) };
             writer.take(batch);
         }
         while writer.held_bytes < WINDOW_BYTES
@@ -187,7 +203,9 @@ pub fn run(
         // A pass with nothing else in it lets the cache misses overlap.
         black_box(results.iter().filter(|(hash, _)| writer.flights[hash].held.is_plain).count());
         results.drain(..).try_for_each(|(hash, done)| writer.finish(hash, done))?;
-        writer.fates.drain(..).for_each(|(hash, fate)| census.add(hash, fate));
+        for (hash, fate, was_absent) in writer.fates.drain(..) {
+            writer.census.add_row(hash, fate, was_absent);
+        }
     }
 }
 
@@ -197,6 +215,9 @@ impl Writer<'_> {
         let batch = Rc::new(batch);
         for (index, &Head { hash, .. }) in (0..).zip(&batch.rows) {
             let held = Held::new(batch.clone(), index, self.live);
+            if matches!(self.live, Live::Keep) && self.follows_end(&held.row()) {
+                continue;
+            }
             match self.flights.entry(hash) {
                 Entry::Vacant(vacant) => {
                     let flight = Flight {
@@ -216,6 +237,16 @@ impl Writer<'_> {
                 }
             }
         }
+        self.held_bytes -= Rc::into_inner(batch).map_or(0, |batch| batch.weight());
+    }
+
+    /// Whether an earlier row has deleted the row's key, or had expired.
+    fn follows_end(&mut self, row: &Row) -> bool {
+        let hash = xxh3_128(&row.key);
+        match effect::leaves_nothing(row, now()) {
+            true => !self.ended.insert(hash),
+            false => self.ended.contains(&hash),
+        }
     }
 
     fn retry_due(&mut self) {
@@ -231,6 +262,7 @@ impl Writer<'_> {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
+        let was_absent = result.as_ref().is_ok_and(|it| !it.existed);
         let fate = match result {
             Ok(found) if flight.is_in_doubt => {
                 flight.settle(&found, self.live, self.began).unwrap_or_else(|| {
@@ -238,14 +270,17 @@ impl Writer<'_> {
                     Fate::Existed
                 })
             }
-            Ok(_) if flight.held.is_plain => Fate::Stored,
+            Ok(outcome) if flight.held.is_plain && outcome.kind == Kind::String => Fate::Stored,
             // A key that is lost has nothing left to harm.
             found @ (Ok(_) | Err(Error::DataLoss))
                 if let Live::Spare(spared) = self.live
                     && flight.held.looks_first(self.live) =>
             {
+                // What only this load has stored is not live, and the last row wins.
                 let live = found.as_ref().ok().and_then(Outcome::inspected);
-                let Some(harm) = live.and_then(|live| flight.held.row().harm_to(live)) else {
+                let (live, row) = (live.filter(|_| !self.census.is_new(hash)), flight.held.row());
+                let Some(harm) = live.and_then(|live| row.harm_to(live)) else {
+                    live.into_iter().for_each(|live| spared.note_loss(&row, live));
                     (flight.held.stage, flight.failing_since) = (Stage::Harmless, None);
                     flight.submit(&mut self.pipeline, hash, self.live);
                     return Ok(());
@@ -269,7 +304,7 @@ impl Writer<'_> {
                 return Ok(());
             }
         };
-        self.fates.push((hash, fate));
+        self.fates.push((hash, fate, was_absent));
         let done = match flight.behind.pop_front() {
             Some(next) => {
                 let done = mem::replace(&mut flight.held, next);
@@ -302,6 +337,11 @@ impl Flight {
     fn fate(&self, outcome: &Outcome, live: Live<'_>) -> Fate {
         match live {
             Live::Keep if outcome.existed => Fate::Existed,
+            Live::Spare(spared) if outcome.existed && self.held.stage == Stage::Fresh => {
+                let row = self.held.row();
+                spared.note_loss(&row, Content { kind: outcome.kind, ..Content::default() });
+                Fate::of_storing(&row)
+            }
             _ => Fate::of_storing(&self.held.row()),
         }
     }

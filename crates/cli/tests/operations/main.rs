@@ -6,6 +6,7 @@ mod collisions;
 mod crowding;
 mod damage;
 mod feed;
+mod files;
 mod last_index;
 mod ledger;
 mod library;

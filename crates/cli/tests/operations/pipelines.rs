@@ -7,7 +7,7 @@ use redis::Commands;
 
 use crate::support::{Local, fails, succeeds};
 
-fn ask<T: redis::FromRedisValue>(local: &Local, line: &str) -> T {
+pub fn ask<T: redis::FromRedisValue>(local: &Local, line: &str) -> T {
     redis::Cmd::new().arg(Vec::from_iter(line.split(' '))).query(&mut local.redis(0)).unwrap()
 }
 

@@ -5,7 +5,7 @@ use std::io::BufRead;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::records::Records;
-use crate::files::columns::{Layout, QUOTES};
+use crate::files::columns::{FIXED_NAMES, Layout, QUOTES};
 use crate::files::{Notes, Options, quoted};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -18,7 +18,7 @@ pub struct Shape {
     pub delimiter: u8,
     /// The header's line, or zero if there is none.
     pub header_line: u64,
-    /// How many fields a row has, not counting empty ones at the end.
+    /// How many fields a row has, not counting those without a name at the end.
     pub width: usize,
     /// The header has spaces around its names, so spaces around a field may not be data.
     pub padded: bool,
@@ -89,11 +89,18 @@ impl Shape {
     /// Whether the record is the header over again. One with other columns is an error, since the
     /// rows below it would be misread.
     pub fn is_repeated_by(&self, record: &Records<impl BufRead>) -> Result<bool> {
-        let has = |at: usize| {
-            let name = self.layout.names[at].as_bytes();
-            record.fields().any(|field| letters(field).eq(letters(name)))
-        };
-        if self.layout.key == self.value || !has(self.value) || !has(self.layout.key) {
+        let is = |field: &[u8], name: &str| letters(field).eq(letters(name.as_bytes()));
+        let key = &self.layout.names[self.layout.key];
+        let Some(at) = record.fields().position(|field| is(field, key)) else { return Ok(false) };
+        let others = || record.fields().filter(|field| !field.is_empty() && !is(field, key));
+        let names = || self.layout.names.iter().map(String::as_str).chain(FIXED_NAMES);
+        let is_word = |field: &[u8]| letters(field).all(|byte| byte.is_ascii_alphabetic());
+        let is_header = others().any(|field| names().any(|name| is(field, name)))
+            || self.header_line > 0
+                && at == self.layout.key
+                && others().next().is_some()
+                && others().all(is_word);
+        if self.layout.key == self.value || !is_header {
             return Ok(false);
         }
         let same = |(field, name): (&[u8], &String)| field.eq_ignore_ascii_case(name.as_bytes());

@@ -98,6 +98,14 @@ impl<R: Read> Reader<R> {
         if self.records.fields().len() < self.shape.width {
             notes.add(line, "has fewer fields than the header; the last are taken to be missing");
         }
+        if (self.records.has_quotes || self.shape.delimiter == b'\t') && self.records.has_escapes()
+        {
+            notes.add(
+                line,
+                "has backslashes, which are stored as written. If Spark or a database added them as \
+                 escapes, export the file with doubled quotes instead",
+            );
+        }
         // Databases write tab-separated text without any quoting, and spreadsheets with it.
         if self.shape.delimiter == b'\t' && self.records.has_quotes {
             ensure!(
@@ -115,7 +123,7 @@ impl<R: Read> Reader<R> {
         let (found, width) = (record.fields().len(), shape.width);
         let delimiter = char::from(shape.delimiter);
         ensure!(
-            record.fields().skip(width).all(<[u8]>::is_empty),
+            found <= shape.layout.names.len() && record.fields().skip(width).all(<[u8]>::is_empty),
             "expected {width} fields but found {found}; put a field with {delimiter:?} in quotes, \
              and end each of joined files with a line break"
         );

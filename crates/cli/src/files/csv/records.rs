@@ -63,6 +63,13 @@ impl<R: BufRead> Records<R> {
         self.fields.get(index).map(|range| &self.text[range.clone()])
     }
 
+    /// Whether the last record has what some writers would mean as an escape.
+    pub fn has_escapes(&self) -> bool {
+        let escaped: &[u8] = if self.delimiter == b'\t' { br#"\"nrt"# } else { br#"\""# };
+        memchr_iter(b'\\', &self.text)
+            .any(|at| self.text.get(at + 1).is_some_and(|next| escaped.contains(next)))
+    }
+
     /// Reads the next record that is not blank. False at the end.
     pub fn advance(&mut self) -> Result<bool> {
         while !self.input.fill_buf().context("cannot read")?.is_empty() {

@@ -1,5 +1,8 @@
 //! A dump as JSON Lines. Each line names the dump's [`Era`], so it is still known for a dump's after
 //! the file has been split, sorted or filtered.
+//!
+//! In the first line and the last, the [`Label`] follows the era, and then `first`, `last` or both. A dump with
+//! no keys is one line that has nothing else.
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -8,14 +11,79 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hotshard_control::Era;
 use hotshard_format::fields::Fields;
 use hotshard_format::record::{Kind, Record};
+use hotshard_format::time::UnixMillis;
 use serde::ser::{Serialize, SerializeMap, Serializer};
 
 use crate::files::expiry::{EXPIRES, FIELD_EXPIRES};
+use crate::files::label::{Label, Sign};
 use crate::files::members::{BASE64, FIELDS};
 
 const KEY: [&str; 2] = ["key", "key_base64"];
 
-pub fn write(output: &mut impl Write, record: Record, Era(era): Era) -> io::Result<()> {
+/// Holds each line's end back, until it is known whether that is the last.
+pub struct Writer<W> {
+    output: W,
+    label: Label,
+    lines: u64,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(output: W, label: Label) -> Self {
+        Self { output, label, lines: 0 }
+    }
+
+    pub fn add(&mut self, record: Record) -> io::Result<()> {
+        match self.lines {
+            0 => {}
+            1 => self.end_line(",", "first")?,
+            _ => end_line(&mut self.output, self.label.era)?,
+        }
+        self.lines += 1;
+        begin_line(&mut self.output, record)
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        let places = if self.lines > 1 { "last" } else { "first last" };
+        self.end_line(if self.lines == 0 { "{" } else { "," }, places)?;
+        self.output.flush()
+    }
+
+    fn end_line(&mut self, lead: &str, places: &str) -> io::Result<()> {
+        let Label { era: Era(era), part, parts, began: UnixMillis(began) } = self.label;
+        writeln!(self.output, r#"{lead}"dump":"{era:016x} {part} {parts} {began} {places}"}}"#)
+    }
+}
+
+/// What the member `dump` says beyond the era.
+pub fn signs(member: &str) -> Option<Vec<Sign>> {
+    let mut words = member.split(' ');
+    let label = Label {
+        era: Era(u64::from_str_radix(words.next()?, 16).ok()?),
+        part: words.next()?.parse().ok()?,
+        parts: words.next()?.parse().ok()?,
+        began: UnixMillis(words.next()?.parse().ok()?),
+    };
+    Some(
+        words.map(|it| if it == "first" { Sign::Start(label) } else { Sign::End(label) }).collect(),
+    )
+}
+
+/// The same of a line that has only that member.
+pub fn signs_of_empty(line: &[u8]) -> Option<Vec<Sign>> {
+    let member = line.strip_prefix(br#"{"dump":""#)?.trim_ascii_end().strip_suffix(br#""}"#)?;
+    signs(str::from_utf8(member).ok().filter(|it| !it.contains('"'))?)
+}
+
+/// A line that is no dump's first or last.
+pub fn write(output: &mut impl Write, record: Record, era: Era) -> io::Result<()> {
+    begin_line(output, record).and_then(|()| end_line(output, era))
+}
+
+fn end_line(output: &mut impl Write, Era(era): Era) -> io::Result<()> {
+    writeln!(output, r#","dump":"{era:016x}"}}"#)
+}
+
+fn begin_line(output: &mut impl Write, record: Record) -> io::Result<()> {
     let mut json = serde_json::Serializer::new(&mut *output);
     let mut line = json.serialize_map(None)?;
     write_bytes(&mut line, KEY, record.key)?;
@@ -26,9 +94,7 @@ pub fn write(output: &mut impl Write, record: Record, Era(era): Era) -> io::Resu
     if let Some(at) = record.expires {
         line.serialize_entry(EXPIRES, &at.0)?;
     }
-    line.serialize_entry("dump", &format_args!("{era:016x}"))?;
-    line.end()?;
-    output.write_all(b"\n")
+    Ok(())
 }
 
 /// A line that only names a key.

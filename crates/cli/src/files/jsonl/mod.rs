@@ -16,6 +16,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::gaps::ExpiryGap;
+use super::label::Sign;
 use super::members::{Bytes, Members, Named};
 use super::missing::{Cell, from_base64};
 use super::parts::Lines;
@@ -33,8 +34,8 @@ struct Line<'a> {
     fields: Option<Fields<'a>>,
     #[serde(borrow)]
     fields_base64: Option<Fields<'a>>,
-    #[serde(borrow)]
-    field_expires_at_ms: Option<Fields<'a>>,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
+    field_expires_at_ms: Option<Option<Fields<'a>>>,
     delete: Option<&'a RawValue>,
     dump: Option<&'a str>,
     #[serde(borrow, default, deserialize_with = "even_if_null")]
@@ -43,7 +44,9 @@ struct Line<'a> {
     expires_at_ms: Option<&'a RawValue>,
 }
 
-fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawValue>, D::Error> {
+fn even_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
     Deserialize::deserialize(input).map(Some)
 }
 
@@ -101,8 +104,14 @@ impl<R: BufRead> Rows for Reader<R> {
             while self.line.starts_with(JOINT.as_bytes()) {
                 self.line.drain(..JOINT.len());
             }
-            if !self.line.trim_ascii().is_empty() {
+            if let Some(signs) = dump::signs_of_empty(&self.line) {
+                notes.signs.extend(signs);
+            } else if !self.line.trim_ascii().is_empty() {
                 return parse(&self.line)
+                    .and_then(|line| {
+                        notes.signs.extend(line.dump.and_then(dump::signs).into_iter().flatten());
+                        line.members()
+                    })
                     .and_then(|it| it.into_row(at, &self.options, notes))
                     .map(Some)
                     .context(at);
@@ -117,12 +126,15 @@ impl<R: BufRead> Lines for Reader<R> {
     }
 }
 
-/// The era of a line that `dump` wrote.
-pub(super) fn era_of(line: &[u8]) -> Option<Era> {
-    parse(line).ok()?.era
+/// What a line says of its dump, if `dump` wrote it.
+pub(super) fn signs_of(line: &[u8]) -> Option<Vec<Sign>> {
+    dump::signs_of_empty(line).or_else(|| {
+        let line = parse(line).ok().filter(|line| line.era().is_some())?;
+        Some(dump::signs(line.dump?).unwrap_or_default())
+    })
 }
 
-fn parse(line: &[u8]) -> Result<Members<'_>> {
+fn parse(line: &[u8]) -> Result<Line<'_>> {
     ensure!(line.len() <= MAX_ROW_BYTES, "it is over {} MiB long", MAX_ROW_BYTES >> 20);
     let line = text::of_row(line)?.trim();
     ensure!(
@@ -134,8 +146,7 @@ fn parse(line: &[u8]) -> Result<Members<'_>> {
         "expected one JSON object on each line, but found {}",
         quoted(line.as_bytes())
     );
-    let line: Line = serde_json::from_str(line).map_err(|error| explain(line, error))?;
-    line.members()
+    serde_json::from_str(line).map_err(|error| explain(line, error))
 }
 
 impl<'a> Line<'a> {
@@ -177,7 +188,8 @@ impl<'a> Line<'a> {
             fields: self.fields.or(self.fields_base64).map(|it| named(it, form)).transpose()?,
             field_expiries: self
                 .field_expires_at_ms
-                .map_or(Ok(Vec::new()), |it| named(it, Cell::Text))?,
+                .map(|it| named(it.unwrap_or_default(), Cell::Text))
+                .transpose()?,
             delete: cell(self.delete, Cell::Text)?,
             expiry,
             is_short: false,
@@ -187,7 +199,7 @@ impl<'a> Line<'a> {
 
     /// A data frame that has read a dump keeps its mark, but turns text into numbers and adds nulls.
     fn era(&self) -> Option<Era> {
-        let era = u64::from_str_radix(self.dump?, 16).ok()?;
+        let era = u64::from_str_radix(self.dump?.split(' ').next()?, 16).ok()?;
         let fields = self.fields.iter().flat_map(|fields| fields.0.values());
         let is_untouched = self.value.iter().chain(fields).all(|it| it.get().starts_with('"'))
             && self.ttl_seconds.is_none()

@@ -126,30 +126,45 @@ fn a_missing_expiry_harms_only_a_key_that_has_one() {
 fn a_value_that_may_be_a_spoilt_counter_harms_only_a_counter() {
     let (counter, text) = (row("a", "900", Expiry::Never), row("a", "0.5", Expiry::Never));
     let file = |value| format!("key;value\na;{value}\n");
-    for value in ["1200.0", "1,200", "1.200", "2.5E+11", " 12", "+5", "$12", "１２", "-", "?", "."]
+    for value in
+        ["1200.0", "1,200", "1.200", "2.5E+11", " 12", "+5", "$12", "１２", "0.75", "paused"]
     {
         assert!(harm(&file(value), &counter).contains(&quoted(value.as_bytes())), "{value}");
         assert_eq!(harm(&file(value), &text), "");
     }
-    for value in ["1200", "-3", "0.75", "paused"] {
+    for value in ["1200", "-3"] {
         assert_eq!(harm(&file(value), &counter), "");
     }
+    assert_eq!(harm(&file("0.75"), &row("a", "1", Expiry::Never)), "");
     let live = hash("a", &[("age", "31")], Expiry::Never);
     assert!(harm(r#"{"key": "a", "fields": {"age": 31.0}}"#, &live).contains("\"31.0\""));
 }
 
 #[test]
-fn any_word_among_counters_harms_a_counter() {
+fn any_word_harms_a_counter() {
     let counter = row("budget:1", "900", Expiry::Never);
     for word in ["TBD", "n.a.", "about 2500", "12k", "1200 EUR"] {
         let file = |other| format!("key,value\nbudget:1,{word}\n{other},5\n");
         assert!(harm(&file("budget:2"), &counter).contains(word), "{word}");
-        assert_eq!(harm(&file("cap:2"), &counter), "");
+        assert!(harm(&file("cap:2"), &counter).contains(word), "{word}");
     }
     let line = |age| format!("{{\"key\": \"a\", \"fields\": {{\"age\": {age}}}}}\n");
     let live = hash("a", &[("age", "31")], Expiry::Never);
     assert!(harm(&(line("\"unknown\"") + &line("40")), &live).contains("unknown"));
-    assert_eq!(harm(&(line("0.5") + &line("40")), &live), "");
+    assert!(harm(&line("0.5"), &live).contains("0.5"));
+    assert!(harm(&line("40"), &counter).starts_with("fields would replace"));
+}
+
+#[test]
+fn mere_punctuation_harms_any_key_but_one_that_it_empties() {
+    let file = |value| format!("key;value\na;{value}\n");
+    let string = |value| row("a", value, Expiry::Never);
+    for live in [string("900"), string("sports"), hash("a", &[("x", "1")], Expiry::Never)] {
+        for value in ["-", "?", ".", "{}", "—"] {
+            assert!(harm(&file(value), &live).contains(value), "{value}");
+        }
+    }
+    assert_eq!(harm(&file("[]"), &string("[7]")), "");
 }
 
 #[test]

@@ -82,14 +82,16 @@ fn a_dump_in_json_lines_reads_back_exactly() {
         expiring("bytes", &[(b"\xff", b"1"), (b"", b"")]),
     ];
     let mut file = Vec::new();
+    let mut writer = jsonl::dump::Writer::new(&mut file, LABEL);
     for Row { key, kind, value, expiry, .. } in &rows {
         let expires = if let Expiry::At(at) = expiry { Some(*at) } else { None };
         let record = Record { key, kind: *kind, value, expires, ..Record::default() };
-        jsonl::dump::write(&mut file, record, Era(7)).unwrap();
+        writer.add(record).unwrap();
     }
+    writer.finish().unwrap();
     assert!(read("-", &file).unwrap() == rows);
     assert!(dump::Earlier::of(&file[..]).unwrap() == dump::Earlier::Dump(Some(Era(7))));
-    assert_eq!(jsonl::era_of(br#"{"key":"a","value":1200.0,"dump":"07"}"#), None);
+    assert_eq!(jsonl::signs_of(br#"{"key":"a","value":1200.0,"dump":"07"}"#), None);
 }
 
 fn parquet(flags: &str, content: &[u8]) -> Result<Vec<Row<'static>>, String> {
