@@ -98,8 +98,9 @@ impl ShardState {
 
     /// Drops what the tables have too, given that the log has finished the batches before `finished`.
     pub(super) fn shed_index(&mut self, ctx: &Context, finished: BatchNumber) {
-        // With no table to load it from again, even a part of an index is all that some keys have.
-        if ctx.shard(self.id).tables.replicas.is_empty() {
+        // With no table to load it from again, even a part of an index is all that some keys have. It also has
+        // the changes that a bequest lacks.
+        if ctx.shard(self.id).tables.replicas.is_empty() && upheld(Rule::InheritUnchanged) {
             return;
         }
         if self.has_custody(ctx) {
@@ -205,6 +206,16 @@ mod tests {
     use super::super::with_tables;
     use super::*;
     use crate::steward::Steward;
+
+    #[test]
+    fn a_part_of_an_index_is_kept_while_no_table_has_it() {
+        let (id, mut ctx) = (ShardId(0), with_tables([]));
+        ctx.map.shards[0].tables.buckets = 128;
+        let mut shard = ShardState::new(id, ctx.shard(id), true);
+        shard.index.install_page(0, &[]);
+        shard.shed_index(&ctx, BatchNumber(0));
+        assert!(shard.index.has_page(0) && shard.index.keys().is_none());
+    }
 
     #[test]
     fn a_late_bequest_points_at_no_segment_that_is_freed_or_about_to_be() {
