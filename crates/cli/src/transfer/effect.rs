@@ -22,7 +22,9 @@ pub fn write(row: &Row, if_absent: bool) -> Write {
     };
     match kind {
         // Asking for the old value makes a put fail on a hash.
-        Kind::String if row.merges && !if_absent => Write::Atomic(vec![put(true)]),
+        Kind::String if row.merges && !if_absent => {
+            Write::Atomic(vec![Write::AllOrNone, put(true)])
+        }
         Kind::String => put(false),
         Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
         Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
@@ -39,22 +41,24 @@ fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
     if timed.fields().is_empty() && expiry == Expiry::Keep {
         return put;
     }
-    let mut steps = vec![put, Write::SetFields { fields: timed, replace: true }];
+    let mut steps = vec![Write::AllOrNone, put, Write::SetFields { fields: timed, replace: true }];
     if expiry != Expiry::Keep {
         steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
     }
     Write::Atomic(steps)
 }
 
+/// Whether the row deletes its key, or has only what has expired by `now`.
+pub fn leaves_nothing(row: &Row, now: UnixMillis) -> bool {
+    let mut fields = Fields::new(&row.value).entries();
+    matches!(row.expiry, Expiry::At(at) if at <= now)
+        || row.kind == Kind::Hash && fields.all(|field| field.expires.is_some_and(|at| at <= now))
+}
+
 /// Whether a key that is `live` now is just as the row would have left it at some time `during` the load.
 pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMillis>) -> bool {
     let (began, now) = during.into_inner();
-    let has_passed = |at: Option<UnixMillis>| at.is_some_and(|at| at <= now);
-    let given = || Fields::new(&row.value).entries();
-    let Some(live) = live else {
-        return matches!(row.expiry, Expiry::At(at) if at <= now)
-            || row.kind == Kind::Hash && given().all(|field| has_passed(field.expires));
-    };
+    let Some(live) = live else { return leaves_nothing(row, now) };
     let has_expiry = match row.expiry {
         Expiry::Keep => true,
         Expiry::Never => live.expires.is_none(),
@@ -66,11 +70,12 @@ pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMi
     let has_fields = || {
         let mut held =
             BTreeMap::from_iter(Fields::new(live.value).entries().map(|it| (it.name, it)));
-        let has_all = given().all(|field| match held.remove(field.name) {
-            Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
-            Some(held) => (held.value, held.expires) == (field.value, field.expires),
-            None => has_passed(field.expires),
-        });
+        let has_all =
+            Fields::new(&row.value).entries().all(|field| match held.remove(field.name) {
+                Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
+                Some(held) => (held.value, held.expires) == (field.value, field.expires),
+                None => field.expires.is_some_and(|at| at <= now),
+            });
         has_all && (row.merges || held.is_empty())
     };
     has_expiry
