@@ -177,7 +177,7 @@ impl Engine {
         self.node.submit_all(std::iter::from_fn(|| jobs.start_next()), now);
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);
         self.outputs.jobs.time_finished(&self.shared.latencies);
-        self.outputs.jobs.send_drafts(self.node.batches(), now.moment);
+        self.outputs.jobs.send_drafts(|each| self.node.drafts(each), now.moment);
         self.outputs.jobs.hand_back();
         self.status_is_stale = true;
         let end = Moment(clock::boot_nanos());

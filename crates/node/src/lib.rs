@@ -25,7 +25,7 @@ pub use channel::io::{Io, LinkId};
 pub use channel::scheduler::start_by;
 pub use config::{Config, Phase, Status, Tuning};
 pub use follower::{Beginning, Delivery, Follower, Hole, Keeper};
-pub use hotshard_reader::{Account, Answer, Credit, Kept, Lookups, Route, Version};
+pub use hotshard_reader::{Account, Answer, Credit, Draft, Kept, Lookups, Route, Version};
 pub use job::{Deadline, Done, Entry, Job, Page, Ticket};
 pub use node::Node;
 pub use node::mirror::Mirror;

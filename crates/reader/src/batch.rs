@@ -298,9 +298,20 @@ impl Batch {
 
     /// Gives the batch up, without the answers whose claims do not hold by now.
     pub fn close(&mut self, host: &impl Host, circles: &Circles) -> Option<Lookups> {
-        let (mut lookups, map) = (self.lookups.take()?, host.map());
+        let lookups = self.lookups.take()?;
+        Some(self.borne_out(lookups, host, circles))
+    }
+
+    /// A copy of what closing it now would give, unless that is sure to have no answer.
+    pub fn draft(&self, host: &impl Host, circles: &Circles) -> Option<Lookups> {
+        Some(self.borne_out(self.lookups.as_ref()?.draft()?, host, circles))
+    }
+
+    #[inline]
+    fn borne_out(&self, mut lookups: Lookups, host: &impl Host, circles: &Circles) -> Lookups {
+        let map = host.map();
         if self.check == CheckNumber::default() {
-            return Some(lookups);
+            return lookups;
         }
         // The circle's servers read their clocks after each claim that it bears out was made.
         let is_timely = host.time_missed() == self.missed
@@ -308,7 +319,7 @@ impl Batch {
         let is_checked = self.check <= circles.passed && map.is_same_since(self.asked);
         let has_all_owners = map.globals.last_eviction <= self.asked && !circles.doubts_tails;
         if is_timely && is_checked && has_all_owners && self.fresh_on.is_none() {
-            return Some(lookups);
+            return lookups;
         }
         for (part, claim) in self.claims.iter().enumerate() {
             let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
@@ -322,7 +333,7 @@ impl Batch {
                 lookups.take_back(part);
             }
         }
-        Some(lookups)
+        lookups
     }
 }
 

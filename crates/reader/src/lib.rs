@@ -43,7 +43,7 @@ pub use heat::Heat;
 pub use host::{Host, Reach};
 pub use lookups::{Answer, Asked, Kept, Lookups};
 pub use parcels::ParcelId;
-pub use reader::{Finished, Held, Reader, Tally};
+pub use reader::{Draft, Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};
 #[doc(hidden)]
 pub use suspects::Suspects;

@@ -468,6 +468,12 @@ impl Lookups {
         };
     }
 
+    /// A copy, if it has any answer.
+    #[doc(hidden)]
+    pub fn draft(&self) -> Option<Self> {
+        (self.unanswered() < self.len()).then(|| self.clone())
+    }
+
     /// Opens the key at `index` again, since its answer turned out not to count. Its next answer gets the room.
     pub(crate) fn take_back(&mut self, index: usize) {
         if let State::Value(Stored { at, length, .. }) = self.items[index].state {

@@ -26,6 +26,9 @@ pub struct Finished {
     pub lookups: Lookups,
 }
 
+/// Copies a batch that has not ended, with the answers that it could end with now.
+pub type Draft<'a> = &'a dyn Fn() -> Option<Lookups>;
+
 /// What has happened since the driver last asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -324,6 +327,13 @@ impl Reader {
             self.batches.remove(place);
         }
         waits
+    }
+
+    /// Shows `each` the ticket of every batch that has begun, and a way to copy the answers that count by now.
+    pub fn drafts(&self, host: &impl Host, mut each: impl FnMut(u64, Draft<'_>)) {
+        for batch in self.batches.all.iter().filter(|batch| batch.lookups.is_some()) {
+            each(batch.ticket, &|| batch.draft(host, &self.means.circles));
+        }
     }
 
     /// When a poll has something to do even if nothing comes in.

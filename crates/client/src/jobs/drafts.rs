@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_node::{Lookups, Ticket};
+use hotshard_node::{Draft, Ticket};
 
 use super::{Jobs, Kind};
 
@@ -34,25 +34,28 @@ impl Jobs {
         if self.running.is_empty() { Moment::NEVER } else { self.drafts_due }
     }
 
-    pub fn send_drafts<'a>(
+    /// `batches` goes through the node's, as [`Node::drafts`](hotshard_node::Node::drafts) does.
+    pub fn send_drafts(
         &mut self,
-        batches: impl Iterator<Item = (Ticket, &'a Lookups)>,
+        batches: impl FnOnce(&mut dyn FnMut(Ticket, Draft<'_>)),
         now: Moment,
     ) {
         if now < self.drafts_due {
             return;
         }
         self.drafts_due = Moment::NEVER;
-        for (ticket, batch) in batches {
+        batches(&mut |ticket, draft| {
             let job = self.running.get_mut(ticket.0).expect("the node has only running jobs");
             let next = now + lead(job.began, job.deadline) / DRAFTS;
-            if now >= job.draft_due && batch.unanswered() < batch.len() {
-                self.callers.mailbox(job.caller).drafts.add((job.token, batch.clone()));
+            if now >= job.draft_due
+                && let Some(draft) = draft()
+            {
+                self.callers.mailbox(job.caller).drafts.add((job.token, draft));
                 job.draft_due = next;
             }
             // One pass serves all that fall due meanwhile.
             self.drafts_due = self.drafts_due.min(job.draft_due.max(next));
-        }
+        });
     }
 }
 
@@ -60,7 +63,7 @@ impl Jobs {
 mod tests {
     use std::sync::Arc;
 
-    use hotshard_node::{Answer, Done};
+    use hotshard_node::{Answer, Done, Lookups};
 
     use super::*;
     use crate::give_up::GiveUp;
@@ -86,7 +89,7 @@ mod tests {
 
         for (key, (now, next)) in [(1, 6), (6, 9), (9, 12)].into_iter().enumerate() {
             batch.set(key, Answer::Absent);
-            jobs.send_drafts([(ticket, &batch)].into_iter(), at(now));
+            jobs.send_drafts(|each| each(ticket, &|| batch.draft()), at(now));
             assert_eq!((mailbox.drafts.is_filled(), jobs.drafts_due()), (now >= 6, at(next)));
         }
         let pending = Pending::sent(mailbox, |done| Ok(unwrap_done!(done, Lookups)), give_up);

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
-use hotshard_reader::Pace;
+use hotshard_reader::{Draft, Pace};
 
 use super::{Node, TICK};
 use crate::channel::peers::Outlook;
 use crate::context::turn::Turn;
 use crate::node::departure::Stage;
-use crate::{Io, LinkId, Lookups, Ticket};
+use crate::{Io, LinkId, Ticket};
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
@@ -111,9 +111,10 @@ impl Node {
         self.ctx.scheduler.jobs_wanted(self.jobs(), self.ctx.now)
     }
 
-    /// The batches that have not ended, with the answers that they have so far.
-    pub fn batches(&self) -> impl Iterator<Item = (Ticket, &Lookups)> {
-        self.origin.batches()
+    /// Shows `each` every batch that may have answers and has not ended. It is for just after a poll.
+    pub fn drafts(&self, mut each: impl FnMut(Ticket, Draft<'_>)) {
+        self.origin.batches().for_each(|(ticket, batch)| each(ticket, &|| batch.draft()));
+        self.reader.drafts(&self.ctx, |ticket, draft| each(Ticket(ticket), draft));
     }
 
     /// Whether the queues of writes are so short that one which is submitted now will be taken.

@@ -348,6 +348,24 @@ fn a_deadline_takes_back_the_answers_that_no_circle_has_borne_out() {
 }
 
 #[test]
+fn a_batch_that_waits_for_one_key_has_drafts_with_the_answers_of_the_others() {
+    let mut pool = pool(START + 2);
+    pool.post(START + 1);
+    pool.location = Some(Location::Unknown);
+    let (_, trips) = calmly(&mut pool, &["a", "b"]);
+    let expected = (2..trips).map(|trip| (vec!["open", "value"], trip));
+    assert_eq!(Vec::from_iter(pool.drafts.into_iter().map(shown)), Vec::from_iter(expected));
+}
+
+#[test]
+fn a_draft_has_no_answer_that_no_circle_has_borne_out() {
+    let mut pool = pool(START);
+    pool.silent = Some(ServerId(2));
+    calmly(&mut pool, &["a", "c"]);
+    assert_eq!(pool.drafts.iter().map(|(draft, _)| draft.unanswered()).min(), Some(2));
+}
+
+#[test]
 fn an_answer_has_its_slots_version_by_either_route() {
     for route in [Route::Table, Route::Owner] {
         let mut pool = pool_by(route, START + 1);

@@ -47,6 +47,8 @@ pub struct Pool {
     pub verbs: usize,
     pub bytes: u32,
     pub fingerprints: usize,
+    /// Its drafts, one after each round trip that left it with any.
+    pub drafts: Vec<(Lookups, usize)>,
     pub reader: Option<Reader>,
     pub has_index: bool,
     pub pace: Pace,
@@ -97,6 +99,7 @@ impl Pool {
         let (memories, checksums) = ([(); 4].map(|_| vec![0; 2 << 20]), Checksums::new(0));
         let is_leased = true;
         let mut pool = Self {
+            drafts: Vec::new(),
             reader: Some(reader),
             room: usize::MAX,
             missed,
@@ -204,13 +207,15 @@ impl Pool {
         lookups.keep_versions();
         (self.verbs, self.bytes, self.fingerprints) = Default::default();
         assert!(reader.submit(7, lookups, [self.now, Moment(self.now.0 + 20 * MILLI)]).is_none());
+        let mut drafts = Vec::new();
         for trips in 1.. {
             self.round_trip(&mut reader);
             if let Some(finished) = reader.finished.pop() {
                 assert!(finished.ticket == 7 && reader.is_empty());
-                self.reader = Some(reader);
+                (self.reader, self.drafts) = (Some(reader), drafts);
                 return (finished.lookups, trips);
             }
+            reader.drafts(self, |_, draft| drafts.extend(draft().map(|it| (it, trips))));
             between(self, trips);
         }
         unreachable!()
