@@ -251,7 +251,7 @@ impl Parts<'_> {
         let left = latest.map(|it| Duration::from_millis(it.as_expiry().0.saturating_sub(least.0)));
         let is_unbroken = begins == Some(Beginning::After(Hole::Possible));
         let kept = Some(Kept { is_unbroken, ..head.standing.keep(left, follows_gap) });
-        let block = Block { cluster, time: now.wall, follows_gap, pages, kept };
+        let block = Block { cluster, time: now.wall, follows_gap, pages, kept, skipped: 0 };
         writer.commit(block, self.retention, folded)?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
