@@ -9,4 +9,5 @@ These bugs are about the Rust library.
 | [batch-lost-its-keys](batch-lost-its-keys.md) | 2027-01-07 | A batch that outlived its node read the empty key. |
 | [batch-used-again](batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
 | [no-trouble-without-stewards](no-trouble-without-stewards.md) | 2027-01-07 | A node reported no trouble while no shard had a steward. |
+| [readers-batches-had-no-drafts](readers-batches-had-no-drafts.md) | 2027-01-09 | A batch in the reader lost all its answers to a busy turn. |
 | [wakes-that-panic](wakes-that-panic.md) | 2027-01-07 | Two `wake` callbacks that panicked left other callers waiting. |
