@@ -280,3 +280,19 @@ fn a_damaged_or_shortened_file_gives_an_error_or_the_truth() {
     }
     assert!(truth.0.is_some() && truth.1.is_some() && errors > 60, "{errors}");
 }
+
+/// A known issue. A `tail` that is paused while it reads a block holds such a transaction.
+#[test]
+#[should_panic(expected = "the log has outgrown the retention")]
+fn a_paused_reader_does_not_fill_the_disk() {
+    let (mut folder, retention) = (Folder::new(), Retention { bytes: 4 << 20, ..ALL });
+    let paused = crate::database::open(&folder.dir.path().join("feed.db")).unwrap();
+    paused.execute_batch("BEGIN").unwrap();
+    paused.query_row("SELECT count(*) FROM head", [], |_| Ok(())).unwrap();
+    for nth in 1..40 {
+        folder.add(spend(1000 * nth, &vec![b'k'; 2 << 20], Some(1)), retention);
+        folder.values.head.folded = folder.writer.head.blocks.end;
+    }
+    let bytes = folder.dir.path().join("feed.db-wal").metadata().unwrap().len();
+    assert!(bytes < 64 << 20, "the log has outgrown the retention");
+}

@@ -17,6 +17,7 @@ mod members;
 mod missing;
 mod parquet;
 pub mod parts;
+pub mod steady;
 mod text;
 
 use std::borrow::Cow;
@@ -185,7 +186,7 @@ pub fn open_path(
     notes: &mut Notes,
     bar: &ProgressBar,
 ) -> Result<Box<dyn Rows>> {
-    let input = peek(File::open(path)?, format::HEAD_BYTES)?;
+    let input = peek(steady::Steady::new(File::open(path)?), format::HEAD_BYTES)?;
     let found = Format::of_binary(head(&input)).unwrap_or_default();
     if path.is_file() && options.format.or(found) == Some(Format::Parquet) {
         let file = input.into_inner().1;

@@ -10,13 +10,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use encoding_rs::{Encoding, UTF_8};
 use indicatif::ProgressBar;
 
 use super::ahead::Parsed;
+use super::steady::{CHANGED, Stamp};
 use super::{
     Columns, Format, MAX_ROW_BYTES, Notes, Options, Rows, buffered, csv, format, head, jsonl, peek,
     text,
@@ -36,8 +36,7 @@ pub trait Lines: Rows {
 /// A file that has passed the check in parts.
 pub struct Parts {
     path: PathBuf,
-    /// Its length and its time then.
-    stamp: (u64, SystemTime),
+    stamp: Option<Stamp>,
     options: Options,
     /// `None` for JSON Lines.
     shape: Option<csv::Shape>,
@@ -81,7 +80,7 @@ pub fn check(
 
 impl Parts {
     fn new(path: &Path, file: &File, options: &Options) -> Result<Self> {
-        let stamp = stamp(file)?;
+        let stamp = Stamp::of(file.metadata());
         let shape = match format_in_utf8(path, options)? {
             Format::Jsonl => None,
             _ => Some(csv::Shape::find(
@@ -101,7 +100,7 @@ impl Parts {
     pub fn read(self, threads: usize, bar: &ProgressBar) -> Option<Box<dyn Rows>> {
         let (threads, parts) = (threads.min(self.list.len()), Arc::new(self));
         let file = Arc::new(File::open(&parts.path).ok()?);
-        (threads > 1 && stamp(&file).ok()? == parts.stamp).then_some(())?;
+        (threads > 1 && Stamp::of(file.metadata()) == parts.stamp).then_some(())?;
         let start = |first| {
             let ((sender, parser), parts, file) =
                 (mpsc::sync_channel(1), parts.clone(), file.clone());
@@ -140,11 +139,12 @@ impl Parts {
         (bytes, before): (Range<u64>, u64),
         notes: &mut Notes,
     ) -> Result<Box<dyn Lines>> {
-        anyhow::ensure!(stamp(file)? == self.stamp, "the file has changed while it was read");
         // A blank line keeps a later part's first bytes from counting as a byte order mark.
         let lead: &[u8] = if bytes.start == 0 { b"" } else { b"\n" };
         let mut part = vec![0; bytes.end.saturating_sub(bytes.start) as usize];
-        file.read_exact_at(&mut part, bytes.start).context("cannot read")?;
+        let read = file.read_exact_at(&mut part, bytes.start);
+        anyhow::ensure!(Stamp::of(file.metadata()) == self.stamp, CHANGED);
+        read.context("cannot read")?;
         let input = text::decoded(lead.chain(Cursor::new(part)));
         let mut rows: Box<dyn Lines> = match self.shape.clone() {
             None => Box::new(jsonl::Reader::new(buffered(input), &self.options)),
@@ -156,11 +156,6 @@ impl Parts {
         *rows.next_line() = *rows.next_line() + before - lead.len() as u64;
         Ok(rows)
     }
-}
-
-fn stamp(file: &File) -> Result<(u64, SystemTime)> {
-    let metadata = file.metadata()?;
-    Ok((metadata.len(), metadata.modified()?))
 }
 
 fn format_in_utf8(path: &Path, options: &Options) -> Result<Format> {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 
 use super::census::Counts;
@@ -15,6 +15,7 @@ use super::{Progress, progress_bar};
 use crate::files::ahead::Ahead;
 use crate::files::label::{self, Sign};
 use crate::files::parts::{self, PART_BYTES, Parts};
+use crate::files::steady::{CHANGED, Stamp, Steady};
 use crate::files::{self, Columns, Empty, Notes, Options, Row, Rows};
 use crate::output::note;
 use crate::stdio;
@@ -32,6 +33,8 @@ pub struct Source<'a> {
     columns: Columns,
     /// By index, the files that it has cut into parts.
     parts: BTreeMap<usize, Parts>,
+    /// Those of the files before the check, if there was one.
+    stamps: Vec<Option<Stamp>>,
     /// The rows that were left out. They are not in `progress`.
     pub skipped: u64,
     pub progress: Progress,
@@ -42,7 +45,7 @@ pub struct Source<'a> {
 
 impl<'a> Source<'a> {
     pub fn new(files: &'a [PathBuf], options: &'a Options, notes: Notes) -> Self {
-        let (columns, parts, skipped, progress, needs_all_parts) = Default::default();
+        let (columns, parts, stamps, skipped, progress, needs_all_parts) = Default::default();
         let rows_between_updates = ROWS_BETWEEN_UPDATES;
         Self {
             files,
@@ -50,6 +53,7 @@ impl<'a> Source<'a> {
             notes,
             columns,
             parts,
+            stamps,
             skipped,
             progress,
             rows_between_updates,
@@ -71,7 +75,7 @@ impl<'a> Source<'a> {
         let rows = match begun {
             Some(ahead) => ahead.open(notes),
             None if path == Path::new("-") => {
-                files::open(stdio::as_file(io::stdin())?, path, self.options, notes)
+                files::open(Steady::new(stdio::as_file(io::stdin())?), path, self.options, notes)
             }
             None => files::open_path(path, self.options, notes, bar),
         };
@@ -83,6 +87,7 @@ impl<'a> Source<'a> {
 
     /// Reads all files but pipes, on several threads. The load that follows prints the notes.
     pub fn check(&mut self) -> Result<()> {
+        self.stamps = self.files.iter().map(|path| Stamp::of(path.metadata())).collect();
         let (threads, bar, next) = (threads(), self.bar("checking")?, AtomicUsize::new(0));
         let work = || {
             let (mut all, mut cut) = (Columns::default(), Vec::new());
@@ -184,6 +189,8 @@ impl<'a> Source<'a> {
         bar: &ProgressBar,
         mut take: impl FnMut(u64, &Row) -> Result<()>,
     ) -> Result<()> {
+        let is_same = |stamp: &_| *stamp == Stamp::of(self.files[nth].metadata());
+        ensure!(self.stamps.get(nth).is_none_or(is_same), CHANGED);
         let rows = match self.parts.remove(&nth).and_then(|it| it.read(threads() / 2, bar)) {
             None => self.open((&self.files[nth], begun), notes, bar)?,
             in_parts => in_parts,

@@ -1,12 +1,15 @@
 //! `load` reads a file rightly or refuses it, and takes every dump back.
 
 use std::fs;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 
 use redis::Commands;
 use serde_json::json;
 
 use crate::pipelines::ask;
-use crate::support::{Local, fails, hotshard, succeeds};
+use crate::support::{Local, Running, eventually, fails, hotshard, succeeds};
 
 mod parquet;
 
@@ -190,4 +193,20 @@ fn a_dump_in_an_older_format_is_kept_although_it_is_of_this_era() {
         succeeds(local.command("dump").arg(name));
         assert_eq!(fs::read(local.path(&format!("{name}.kept-1"))).unwrap(), older);
     }
+}
+
+#[test]
+fn a_file_that_is_written_anew_during_its_load_gives_no_row_of_the_new_version() {
+    let local = Local::start();
+    // It is longer than what is read ahead.
+    local.write_rows("rows.csv", "k", 1000, &"1".repeat(60_000));
+    let mut command = local.command("load rows.csv --no-check --rate 50 --parallel 1");
+    let mut load = Running::start(command.stderr(Stdio::piped()));
+    eventually("the load has begun", || local.redis(0).exists("k0") == Ok(true));
+    let file = fs::File::options().write(true).open(local.path("rows.csv")).unwrap();
+    file.write_all_at(b"2", file.metadata().unwrap().len() - 2).unwrap();
+    let mut said = String::new();
+    load.0.stderr.take().unwrap().read_to_string(&mut said).unwrap();
+    assert!(!load.0.wait().unwrap().success() && said.contains("the file has changed"), "{said}");
+    assert_eq!(local.redis(0).exists("k999"), Ok(false));
 }

@@ -30,6 +30,7 @@ pub struct Leaf {
     unread: i64,
     /// The entries in the pages that the current read has taken.
     fetched: Arc<AtomicU64>,
+    has_read_pages: bool,
     levels: Levels,
     next: usize,
     scalars: Box<dyn Iterator<Item = errors::Result<Field>>>,
@@ -54,8 +55,13 @@ impl Levels {
         definition.clear();
         repetition.clear();
         let rows = if column.max_rep_level() > 0 { 1 } else { ROWS_AT_ONCE };
-        (_, _, *count) =
-            reader.read_records(rows, Some(definition), Some(repetition), &mut values)?;
+        *count = loop {
+            match reader.read_records(rows, Some(definition), Some(repetition), &mut values)? {
+                // It may count a row that it has given out already.
+                (1.., _, 0) => {}
+                (_, _, entries) => break entries,
+            }
+        };
         Ok(Box::new(values.into_iter().map(move |value| convert(&column, value))))
     }
 }
@@ -64,14 +70,16 @@ impl Leaf {
     pub fn new(group: &dyn RowGroupReader, number: usize) -> Result<Self> {
         decoding(|| {
             let (about, fetched) = (group.metadata().column(number), Arc::<AtomicU64>::default());
-            let pages = Bounded(group.get_column_page_reader(number)?, fetched.clone());
             let column = about.column_descr_ptr();
-            let pages = if column.max_rep_level() > 0 { Box::new(pages) } else { pages.0 };
+            let most = most_entries(&column);
+            let pages =
+                Box::new(Bounded(group.get_column_page_reader(number)?, fetched.clone(), most));
             Ok(Self {
                 reader: get_column_reader(column.clone(), pages),
                 column,
                 unread: about.num_values(),
                 fetched,
+                has_read_pages: false,
                 levels: Levels::default(),
                 next: 0,
                 scalars: Box::new(std::iter::empty()),
@@ -83,8 +91,10 @@ impl Leaf {
     pub fn peek(&mut self) -> Result<Option<(i16, i16)>> {
         if self.next == self.levels.count {
             let filled = decoding(|| self.fill());
+            let fetched = self.fetched.swap(0, Ordering::Relaxed);
+            self.has_read_pages |= fetched > 0;
             ensure!(
-                self.fetched.swap(0, Ordering::Relaxed) <= MOST_ENTRIES,
+                fetched <= most_entries(&self.column),
                 "{}, and a page of lists may have {MOST_ENTRIES} items",
                 Error::ValueTooLong
             );
@@ -105,6 +115,11 @@ impl Leaf {
     pub fn take(&mut self, repetition: i16) -> Result<Field> {
         self.pass(self.column.max_def_level(), repetition)?;
         decoding(|| self.scalars.next().transpose())?.context(DAMAGED)
+    }
+
+    /// Whether it has read from the file since the last call.
+    pub fn take_pages_read(&mut self) -> bool {
+        std::mem::take(&mut self.has_read_pages)
     }
 
     /// The row group has no more rows.
@@ -154,15 +169,22 @@ fn long(column: &ColumnDescPtr, number: i64) -> Field {
     }
 }
 
-/// Counts the entries in the pages that it gives out, and fails beyond [`MOST_ENTRIES`].
-struct Bounded(Box<dyn PageReader>, Arc<AtomicU64>);
+/// Without lists, a row has one entry.
+fn most_entries(column: &ColumnDescPtr) -> u64 {
+    if column.max_rep_level() > 0 { MOST_ENTRIES } else { u64::MAX }
+}
+
+/// Counts the entries in the pages that it gives out, and fails beyond a bound.
+struct Bounded(Box<dyn PageReader>, Arc<AtomicU64>, u64);
 
 impl PageReader for Bounded {
     fn get_next_page(&mut self) -> errors::Result<Option<Page>> {
-        let page = self.0.get_next_page()?;
+        // The library would take an empty page for the column's end.
+        let is_empty = |page: &Page| page.is_data_page() && page.num_values() == 0;
+        let page = self.0.find(|page| !page.as_ref().is_ok_and(is_empty)).transpose()?;
         let entries = page.as_ref().map_or(0, |page| page.num_values().into());
         match self.1.fetch_add(entries, Ordering::Relaxed) + entries {
-            ..=MOST_ENTRIES => Ok(page),
+            sum if sum <= self.2 => Ok(page),
             _ => Err(ParquetError::General("too many entries".into())),
         }
     }

@@ -24,6 +24,7 @@ use self::value::Value;
 use super::columns::Layout;
 use super::expiry::{FIELD_EXPIRES, TTL};
 use super::members::{FIELDS, Members};
+use super::steady::Steady;
 use super::{Notes, Options, Place, Row, Rows};
 
 /// The columns that only a format with maps can have.
@@ -33,6 +34,7 @@ const DAMAGED: &str = "the Parquet file is damaged or cut short";
 
 pub struct Reader {
     file: SerializedFileReader<File>,
+    source: Steady,
     layout: Layout,
     /// Those of the columns that are read, with their places.
     shapes: Vec<(usize, Shape)>,
@@ -49,8 +51,14 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(file: File, options: &Options, notes: &mut Notes, bar: ProgressBar) -> Result<Self> {
-        let (length, file) = (file.metadata()?.len(), footer::open(file)?);
+    pub fn new(
+        source: Steady,
+        options: &Options,
+        notes: &mut Notes,
+        bar: ProgressBar,
+    ) -> Result<Self> {
+        let (length, file) =
+            (source.file().metadata()?.len(), footer::open(source.file().try_clone()?)?);
         let about = file.metadata().file_metadata();
         let layout = layout_of(about.schema(), options)?;
         if !options.as_written {
@@ -87,6 +95,7 @@ impl Reader {
             options: options.clone(),
             bytes_between_updates: length * ROWS_BETWEEN_UPDATES / rows,
             file,
+            source,
             layout,
             shapes,
             bar,
@@ -110,6 +119,9 @@ impl Reader {
         let mut room = value::ROW_ROOM;
         for (at, shape) in &self.shapes {
             self.row[*at] = shape.read(&mut self.leaves, 0, &mut room)?;
+        }
+        if self.leaves.iter_mut().map(Leaf::take_pages_read).filter(|it| *it).count() > 0 {
+            self.source.check()?;
         }
         Ok(true)
     }

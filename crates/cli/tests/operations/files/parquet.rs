@@ -60,6 +60,13 @@ fn every_form_of_a_list_has_one_level() {
 }
 
 #[test]
+fn a_list_is_read_however_its_pages_are_cut() {
+    assert!(
+        read(&fs::read(fixture("parquet/pages.parquet")).unwrap(), "").unwrap().contains("[7,8]")
+    );
+}
+
+#[test]
 fn types_are_read_or_refused_by_name() {
     let file = fs::read(fixture("parquet/types.parquet")).unwrap();
     let said = read(&file, "").unwrap().replace(['"', '\\'], "");
