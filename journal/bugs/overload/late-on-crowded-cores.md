@@ -24,3 +24,8 @@ Most lacked all their keys, and not only those of the slow part. A run of `crowd
 So we infer that threads wait for a core, as they were [seen to do in a repair](auctions-late-in-a-repair.md). We did not find what begins a burst, and did not trace the refusals.
 
 The misses of `sharer`, `cut-off-sharer` and `silent-owner` did not come back in the latest runs, so they are still not traced.
+
+## A request of 2.3 s
+
+In one of eight runs of `overload-and-losses` on four cores, a pipeline of two commands on hashes took 2,328 ms, or 2,093 without the host's pauses. Two memory servers were down, and no other request at that node took over 1,870 ms.
+So we suspect that the port, which 48 other connections flooded, took those commands half a second late. That was not shown. The scenario marks its limit of 2 s as a known issue, and no other scenario does.
