@@ -270,25 +270,26 @@ fn a_mend_undoes_no_put_over_a_damaged_budget() {
     assert_eq!((redis.del("budget"), redis.get("budget")), (Ok(1), Ok(None::<String>)));
 }
 
-/// The steward answers from its cache when a lookup is referred to it.
+/// The steward answers a referred lookup from its cache. No copy answers for a record with ids.
 #[test]
 fn a_hot_record_that_only_lookups_read_is_mended() {
     let local = two_servers();
-    let mut redis = local.redis(0);
-    let () = redis.set("budget", "is read very often").unwrap();
-    for _ in 0..300 {
-        redis::cmd("SET").arg(("budget", "is read very often", "GET")).exec(&mut redis).unwrap();
-    }
-    let () = redis.set("budget", "is the last value").unwrap();
-    assert!(damage(&local, 0, "is the last value"));
-    eventually("it is mended", || {
-        // These have no copies yet.
-        for reader in [(); 2].map(|()| local.embed()) {
-            _ = reader.get("budget").wait();
-            std::thread::sleep(std::time::Duration::from_millis(100));
-            reader.leave(crate::support::PATIENCE);
-        }
-        memchr::memmem::find(&read_region(&local, 0), b"is the last value").is_some()
+    let () = local.redis(0).set("budget", 987_654_322).unwrap();
+    redis::cmd("HS.SPEND").arg(("budget", 1, "auction")).exec(&mut local.redis(0)).unwrap();
+    let mut links = [0, 1].map(|node| local.redis(node));
+    let mut read = move || links.iter_mut().for_each(|it| _ = it.get::<_, u64>("budget"));
+    (0..300).for_each(|_| read());
+    std::thread::scope(|scope| {
+        let (_reading, has_ended) = std::sync::mpsc::channel::<()>();
+        scope.spawn(move || {
+            while has_ended.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                read();
+            }
+        });
+        assert!(damage(&local, 0, "987654321"));
+        eventually("it is mended", || {
+            memchr::memmem::find(&read_region(&local, 0), b"987654321").is_some()
+        });
     });
 }
 

@@ -41,17 +41,21 @@ impl Steward {
         !self.log.segments.are_on(|id| ctx.map.servers.get(&id).is_some_and(|row| row.up))
     }
 
-    /// The shards whose index, as the map shows, would be lost with this node.
-    pub(super) fn last_indexes(&self, ctx: &Context) -> Vec<LastIndex> {
+    /// The shards whose index, as the map shows, would be lost with this node. They count as reported from now on.
+    pub(super) fn last_indexes(&mut self, ctx: &Context) -> Vec<LastIndex> {
         let lacks_log = self.lacks_log(ctx);
         let last = self.shards.all().filter(|shard| match lacks_table(ctx, shard.id) {
             true => shard.index.keys().is_some(),
             false => lacks_log,
         });
-        Vec::from_iter(last.map(|shard| LastIndex {
+        let last = Vec::from_iter(last.map(|shard| LastIndex {
             shard: shard.id,
             has_open_writes: shard.needed() > self.log.finished,
-        }))
+        }));
+        for LastIndex { shard, .. } in &last {
+            self.shards.get_mut(*shard).into_iter().for_each(|it| it.note_reported());
+        }
+        last
     }
 
     /// The steward of the node's next life.

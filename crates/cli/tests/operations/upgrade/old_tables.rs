@@ -325,6 +325,29 @@ pub fn a_last_old_table_is_refused_until_it_is_accepted(release: Release) {
     }
 }
 
+/// A known issue. Nothing looks for copies of a slot in a last table, and a write changes only the first.
+#[test]
+#[ignore = "builds an earlier release"]
+#[should_panic(expected = "a deleted key came back")]
+fn a_doubled_slot_in_an_accepted_table_undoes_no_later_delete() {
+    let (mut local, content, _) = stopped_after_two_writes(Release::V0_3, "planner");
+    let (cells, mut used) = tables_alike::<1>(&local, content.len());
+    used.retain(|&at| !is_used(&cells[at | 15]));
+    used.dedup_by_key(|at| *at | 15);
+    flip(&local, 0, used.iter().map(|&at| (at | 15, xor(cells[at], cells[at | 15]))));
+    local.cluster.restart(Role::MemoryServer, 1).unwrap();
+    begin_upgrade(&mut local);
+    eventually("the shard has a new steward", || {
+        local.cluster.status().is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+    });
+    accept_last_table(&mut local, &content);
+    local.wait_serving();
+    eventually("all are deleted", || {
+        local.redis(0).del::<_, ()>(Vec::from_iter(content.keys())).is_ok()
+    });
+    assert_none_is_back(&local, &content);
+}
+
 /// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
 pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release: Release) {
     for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {

@@ -37,6 +37,8 @@ pub struct Custody {
     /// The giver that has yet to answer a claim.
     claimed_of: Option<Incarnation>,
     waiving: Every,
+    /// A report has told the leader that this node has the last index.
+    is_reported: bool,
 }
 
 impl Custody {
@@ -90,6 +92,16 @@ impl ShardState {
         (ctx.map.bequest(self.id).is_some_and(|bequest| bequest.kind == BequestKind::Sole)
             || ctx.map.stranded(self.id).is_some_and(|it| it.unchanged_since.is_some()))
             && upheld(Rule::SoleBequestUnchanged)
+    }
+
+    pub fn note_reported(&mut self) {
+        self.custody.is_reported = true;
+    }
+
+    /// The leader must know who has a last index by the time that its giver has left, since it judges drains by that.
+    fn may_waive(&self, ctx: &Context) -> bool {
+        let is_last = self.index.keys().is_some() && !ctx.map.can_load(&ctx.shard(self.id).tables);
+        !self.awaits_bequest(ctx) && (self.custody.is_reported || !is_last)
     }
 
     pub(super) fn keep_index(&mut self) {
@@ -182,7 +194,7 @@ pub fn review_bequests(ctx: &mut Context, shards: &mut Shards) {
                 true => under_way += 1,
                 false => idle.push(id),
             }
-        } else if !shard.awaits_bequest(ctx) && shard.custody.waiving.proposal_due(ctx.now) {
+        } else if shard.may_waive(ctx) && shard.custody.waiving.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Waive { shard: id, epoch: shard.epoch });
         }
     }
@@ -206,6 +218,24 @@ mod tests {
     use super::super::with_tables;
     use super::*;
     use crate::steward::Steward;
+
+    #[test]
+    fn an_heir_reports_a_last_index_before_it_lets_the_giver_go() {
+        let (id, mut steward, ctx) = (ShardId(0), Steward::default(), &mut with_tables([]));
+        let bequest = Bequest { giver: Incarnation(9), kind: BequestKind::Sole };
+        ctx.map.change(Change::Mark(Mark::Bequeathed(id, bequest), true));
+        steward.follow_shard(ctx, id);
+        steward.shards.get_mut(id).unwrap().index.install_page(0, &[]);
+        for is_reported in [false, true] {
+            ctx.now = ctx.now + Duration::from_secs(1);
+            review_bequests(ctx, &mut steward.shards);
+            assert_eq!(
+                ctx.proposals.iter().any(|it| matches!(it, Proposal::Waive { .. })),
+                is_reported
+            );
+            steward.report(ctx, &mut Default::default());
+        }
+    }
 
     #[test]
     fn a_part_of_an_index_is_kept_while_no_table_has_it() {
