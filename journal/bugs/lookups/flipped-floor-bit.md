@@ -14,10 +14,12 @@ The word has no check and only rose, and no lookup passes a word above its map's
 
 ## The fix
 
-A node whose lookups keep seeing such a word reports it. If the map has not reached that version, it marks that value as false for that server. Any member then swaps it for its own map's version, and logs that (`node/src/fencing/floor.rs`).
+A node that keeps seeing such a word reports it. If the map has not reached that version, it marks that value as false for that server. Any member then swaps it for its own map's version, and logs that (`node/src/fencing/floor.rs`).
 
 To lower the word with no mark would be unsafe. Another node, with a newer map, may just have taken the high word for a raised one. With the mark, all who relied on the value did so for versions before the mark, and each mend writes a later one.
 The mark stays as long as its server, since a late swap could otherwise meet the same value once that is true.
+
+The first version, in b1f88e9d, looked only when a lookup had met the word. The script that found the bug still showed it, since its lookups all came in the first second after a rest. So each node now also reads the words every 8 s.
 
 ## The test
 
@@ -25,4 +27,4 @@ The mark stays as long as its server, since a late swap could otherwise meet the
 
 ## What it costs, and what it does not cover
 
-Lookups go to stewards for about 1.5 s. A word that damage has lowered is not noticed.
+Lookups go to stewards for about 1.5 s after the word is first seen. A word that damage has lowered is not noticed.

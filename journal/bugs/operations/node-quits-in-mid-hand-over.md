@@ -23,6 +23,12 @@ The node must itself say that it is only leaving, so a status from before it too
 `a_refusal_from_before_the_last_index_moved_does_not_end_the_hand_over`, in that file. The script that first showed the bug depends on a race, and once held without the fix.
 
 
+## A second cause
+
+With that fix and short pauses of its processes, the test still failed in 2 runs of 30. The drain of the last node was refused only because no other node could take its shards, with no word of its last indexes.
+The leader knew of those from reports, which come every 100 ms, and the giver could be gone before the heir's next one. An heir now waives the bequest of a last index only after a report has named it.
+`an_heir_reports_a_last_index_before_it_lets_the_giver_go` in `steward/shard/custody.rs` tests that.
+
 ## What it costs
 
-A node whose last index has just moved stays for one more attempt.
+A node whose last index has just moved stays for one more attempt, and a giver for up to 100 ms more.

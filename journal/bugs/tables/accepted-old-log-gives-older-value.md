@@ -19,3 +19,8 @@ An operator who would rather have the known values loads the dump with which the
 ## The test
 
 `an_accepted_log_without_footers_gives_no_older_balance` in `crates/cli/tests/operations/upgrade/old_tables.rs` is expected to fail. The test beside it used to assert the 1000, and now asks only that the key is kept.
+
+## A doubled slot
+
+An independent test of upgrades found a case that could be fixed, and has not been tried yet. If damage has copied a cell within such a table, both copies are converted, and a write changes only the first.
+A delete after the acceptance then brings the old value back. `a_doubled_slot_in_an_accepted_table_undoes_no_later_delete` shows it, and is expected to fail.

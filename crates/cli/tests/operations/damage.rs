@@ -302,7 +302,10 @@ fn a_floor_word_that_damage_has_raised_is_mended() {
         let before = local.json("status")["map_version"].as_u64().unwrap();
         run(&local, 0, &[Verb::Write { offset, bytes: &word }]);
         eventually("it has a version from since", || {
-            _ = reader.get_many(content.keys(), hotshard_client::REQUEST_LIMIT).wait();
+            // The second time, no lookup meets it.
+            if bit == 40 {
+                _ = reader.get_many(content.keys(), hotshard_client::REQUEST_LIMIT).wait();
+            }
             let found = run(&local, 0, &[Verb::Read { offset, length: 8 }]);
             (before..1 << bit).contains(&u64::from_le_bytes(found.try_into().unwrap()))
         });

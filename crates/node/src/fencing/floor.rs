@@ -25,6 +25,9 @@ const GRACE: (Duration, Duration) = (Duration::from_micros(500), Duration::from_
 /// A word that is ahead of this node's map for so long may be damaged.
 const AHEAD_FOR: Duration = Duration::from_millis(500);
 
+/// How often the words are read with no other cause, so that the first lookups after a rest find them sound.
+const PATROL: Duration = Duration::from_secs(8);
+
 pub const READ_FLOOR: Verb<'static> = Verb::Read { offset: region::FLOOR, length: 8 };
 
 #[derive(Default)]
@@ -37,6 +40,7 @@ pub struct Raiser {
     repeat: Every,
     /// When to look at the words next, while one has been seen above the map's version.
     suspicion: Option<Moment>,
+    next_patrol: Option<Moment>,
 }
 
 impl Raiser {
@@ -50,6 +54,15 @@ impl Raiser {
 
     /// Reports and mends the words that damage has put above every version. Lookups have last seen the `highest`.
     pub fn watch(&mut self, ctx: &mut Context, highest: MapVersion) {
+        if ctx.now >= *self.next_patrol.get_or_insert(ctx.now + PATROL) {
+            self.next_patrol = None;
+            Vec::from_iter(ctx.map.servers.keys().copied())
+                .into_iter()
+                .for_each(|id| self.ask(ctx, id, None));
+        }
+        self.words
+            .retain(|server, _| ctx.map.servers.contains_key(server) || self.awaited.is_some());
+        let highest = self.words.values().copied().fold(highest, Ord::max);
         if highest <= ctx.map.version || !ctx.holds_lease() {
             self.suspicion = None;
             return;
