@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_format::feed::{Page, Position, Selection};
+use hotshard_format::feed::{Group, Op, Page, Position, Selection};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::time::UnixMillis;
 use rusqlite::{Connection, OptionalExtension};
@@ -95,6 +95,13 @@ pub struct Kept {
 }
 
 impl Block {
+    /// Whether it has ids, or says of a key that it has them all or lacks some.
+    fn tells_of_ids(&self) -> bool {
+        let groups = self.pages.iter().flat_map(|page| Group::all_in(&page.groups));
+        let mut notes = groups.flat_map(|(group, _)| group.notes());
+        notes.any(|it| !it.ended.seen.is_empty() || matches!(it.asked.op, Op::Remember | Op::Gap))
+    }
+
     /// One of format 1 counts as stored when the id clock began.
     pub fn kept(&self, now: Standing) -> Kept {
         self.kept.unwrap_or(Kept {
@@ -234,10 +241,17 @@ impl Writer {
                 break;
             }
             // No restore can use a damaged one.
-            let block = read_block(&step, head.blocks.start).ok().flatten();
-            self.held_until = block.map_or(0, |(it, _)| it.kept(head.standing).ids_until);
-            if self.held_until > head.standing.clock {
-                break;
+            if let Ok(Some((oldest, _))) = read_block(&step, head.blocks.start) {
+                let (ids_until, standing) =
+                    (oldest.kept(head.standing).ids_until, &mut head.standing);
+                if ids_until > standing.clock && oldest.tells_of_ids() {
+                    self.held_until = ids_until;
+                    break;
+                }
+                // Without it, a restore cannot tell which keys' ids the gap may hide.
+                if oldest.follows_gap {
+                    standing.lacks_ids_until = standing.lacks_ids_until.max(ids_until);
+                }
             }
             step.prepare_cached("DELETE FROM blocks WHERE number = ?")?
                 .execute([head.blocks.start])?;

@@ -174,6 +174,24 @@ fn the_retention_bounds_the_file_and_its_gap_comes_after_all_that_it_took() {
 }
 
 #[test]
+fn a_gap_holds_no_room_beyond_the_retention_and_its_ids_still_count_as_missing() {
+    let (mut folder, none) = (Folder::new(), Retention { bytes: 0, ..ALL });
+    let mut gap = Block { follows_gap: true, ..spend(1, b"a", Some(9)) };
+    gap.pages[0].groups.clear();
+    for block in [gap, spend(2, b"a", Some(8)), spend(3, b"a", Some(7))] {
+        folder.add(block, none);
+        folder.fold();
+    }
+    assert_eq!(folder.writer.head.blocks, 1..3);
+    let (saved, mut lacking) = (Saved::open(folder.dir.path()).unwrap(), Vec::new());
+    let ended = saved.each(present(8, 0), folder.span, |_, _, ids| {
+        lacking.push(ids.lack_some);
+        Ok(())
+    });
+    assert!(ended.is_ok() && lacking == [true]);
+}
+
+#[test]
 fn only_what_the_cluster_may_have_lost_is_restored_with_its_last_ids() {
     let mut folder = Folder::new();
     for (second, key, left) in [(1, b"a", Some(9)), (100, b"a", Some(8)), (110, b"b", Some(5))] {

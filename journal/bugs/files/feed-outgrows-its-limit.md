@@ -14,13 +14,14 @@ The limit counted the blocks' bytes, and not the pages that they take. SQLite ca
 
 ## The fix
 
-The limit counts pages. Blocks that a restore may need still stay for 70 s, whatever the limit.
+The limit counts pages. That alone, in 7f6efa61, left the file at 2.14 times the limit, since every block stayed for 70 s after a gap, for a restore's sake.
+Now only a block with ids holds the others back. If a gap's block goes early, a restore takes every key to lack ids until those are forgotten.
 
 The paused reader is still open, and nothing has been tried. The ledger could close its connections and replace the file `feed.db-shm`, which holds the reader's lock, if readers then noticed that and read again.
 
 ## The test
 
-`the_retention_bounds_the_file_and_its_gap_comes_after_all_that_it_took` in `crates/ledger`. `a_paused_reader_does_not_fill_the_disk` is expected to fail.
+`the_retention_bounds_the_file_and_its_gap_comes_after_all_that_it_took` and the test after it, in `crates/ledger`. `a_paused_reader_does_not_fill_the_disk` is expected to fail.
 
 ## The cost
 
