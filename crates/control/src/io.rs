@@ -153,6 +153,10 @@ pub enum Request {
     LabelServer { address: String, rack: Rack },
     /// Done when the map has taken the step, or never will.
     Restore(hotshard_map::RestoreStep),
+    /// The first half of [`DrainServer`](Self::DrainServer). Done when the map shows the drain.
+    BeginDrain(ServerId),
+    /// The second half. It never begins the drain again, and is refused once that has been called off.
+    FinishDrain(ServerId),
 }
 
 /// How far a [`Request`] has come.
@@ -224,4 +228,6 @@ pub enum Refusal {
     Disputed(Vec<ShardId>),
     #[error("nodes that are out of reach may still hold the last index of some shards: {}", .0.join(", ").escape_debug())]
     MayHoldIndexes(Vec<String>),
+    #[error("the drain was called off, as `hotshard add` does, so the server stays in the pool")]
+    CalledOff,
 }

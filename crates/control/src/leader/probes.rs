@@ -273,6 +273,12 @@ impl Probes {
         })
     }
 
+    /// Whether the process that answered last at this address has been told to stop.
+    pub fn is_leaving(&self, address: &str) -> bool {
+        let last = self.targets.get(address).and_then(|target| target.last);
+        matches!(last, Some((_, Probed::Found { leaving: true, .. })))
+    }
+
     /// Why the server that answers at an address is not in the map, if there is a lasting reason.
     pub fn objection(&self, address: &str, view: View) -> Option<&'static str> {
         let target = self.targets.get(address)?;

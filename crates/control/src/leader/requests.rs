@@ -14,9 +14,19 @@ type Answer = Result<Progress, Refusal>;
 
 impl Leader {
     pub fn request(&mut self, request: Request, view: View) -> Answer {
+        let is_draining = |server| view.map.servers.get(&server).map(|row| row.draining);
         match request {
             Request::AddServer(address) => self.add_server(address, view),
-            Request::DrainServer(server) => self.drain_server(server, view),
+            Request::BeginDrain(server) if is_draining(server) == Some(true) => Ok(Progress::Done),
+            Request::FinishDrain(server) if is_draining(server) == Some(false) => {
+                match self.may_drain(server, view)? {
+                    true => Err(Refusal::CalledOff),
+                    false => Ok(left_on(server, view)),
+                }
+            }
+            Request::DrainServer(server)
+            | Request::BeginDrain(server)
+            | Request::FinishDrain(server) => self.drain_server(server, view),
             Request::RemoveServer { address, lose_data } => {
                 self.remove_server(address, lose_data, view)
             }
@@ -44,7 +54,10 @@ impl Leader {
         if !view.state.roster.watches(&address) {
             self.servers.probes.want(address.clone(), view);
         }
-        if let Some(objection) = self.servers.probes.objection(&address, view) {
+        let stops =
+            "it has been told to stop, so its drain goes on; start it again once it has ended";
+        let stops = self.servers.probes.is_leaving(&address).then_some(stops);
+        if let Some(objection) = self.servers.probes.objection(&address, view).or(stops) {
             return match self.servers.probes.has_looked_again(&address, view) {
                 true => Err(Refusal::Unusable(objection.to_owned())),
                 false => Ok(Progress::Pending(0)),
@@ -87,21 +100,22 @@ impl Leader {
             return Err(Refusal::MayBeInUse(vec![row.address.clone()]));
         }
         let revision = view.state.roster.revision;
-        if !row.draining {
-            // Until the cluster has formed, no server holds anything.
-            match if view.state.formed() {
-                self.cleaner.fits_without(server, view)
-            } else {
-                Some(true)
-            } {
-                Some(true) => {
-                    self.batcher.push(Step::DrainServer { server, draining: true, revision })
-                }
-                Some(false) => return Err(Refusal::NoRoom),
-                None => {}
-            }
+        if !row.draining && self.may_drain(server, view)? {
+            self.batcher.push(Step::DrainServer { server, draining: true, revision });
         }
-        Ok(Progress::Pending(view.state.census.count(|_, homes| homes.include(server))))
+        Ok(left_on(server, view))
+    }
+
+    /// False while it is not known whether the other servers have room.
+    fn may_drain(&mut self, server: ServerId, view: View) -> Result<bool, Refusal> {
+        // Until the cluster has formed, no server holds anything.
+        if !view.state.formed() {
+            return Ok(true);
+        }
+        match self.cleaner.fits_without(server, view) {
+            Some(false) => Err(Refusal::NoRoom),
+            fits => Ok(fits.is_some()),
+        }
     }
 
     fn remove_server(&mut self, address: String, lose_data: bool, view: View) -> Answer {
@@ -171,6 +185,10 @@ impl Leader {
             _ => Err(Refusal::OpenWrites(unfinished)),
         }
     }
+}
+
+fn left_on(server: ServerId, view: View) -> Progress {
+    Progress::Pending(view.state.census.count(|_, homes| homes.include(server)))
 }
 
 /// Where another process would show that this server is gone. An earlier release did not store where a

@@ -60,6 +60,23 @@ fn a_server_is_added_and_another_drained_and_restarted() {
     cluster.within(ms(500), |c| c.status().memory_servers == 3);
 }
 
+#[test]
+fn add_calls_off_a_drain_that_an_operator_still_waits_for() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    let finish = Request::FinishDrain(ServerId(1));
+    complete(&mut cluster, Request::BeginDrain(ServerId(1)), 10_000);
+    cluster.within(ms(500), |c| {
+        _ = ask(c, finish.clone());
+        ask(c, Request::AddServer("server-0".into())) == Ok(Progress::Done)
+    });
+    cluster.within(ms(2000), |c| ask(c, finish.clone()) == Err(Refusal::CalledOff));
+    cluster.run(ms(10_000));
+    assert!(!cluster.map().servers[&ServerId(1)].draining);
+    complete(&mut cluster, Request::BeginDrain(ServerId(1)), 10_000);
+    complete(&mut cluster, finish, 10_000);
+}
+
 /// The replaced coordinators may still count on it, and a smaller pool has a smaller majority.
 #[test]
 fn a_drain_that_began_before_a_fork_does_not_end_in_it() {

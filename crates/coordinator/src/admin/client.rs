@@ -124,9 +124,10 @@ impl Client {
         self.carry_out(Request::DrainNode(node), watch)
     }
 
-    /// Returns when the memory server is empty and out of the map.
-    pub fn drain_server(&self, server: ServerId, watch: impl FnMut(u64)) -> Result<(), Error> {
-        self.carry_out(Request::DrainServer(server), watch)
+    /// Returns when the memory server is empty and out of the map, or fails once the drain is called off.
+    pub fn drain_server(&self, server: ServerId, mut watch: impl FnMut(u64)) -> Result<(), Error> {
+        self.carry_out(Request::BeginDrain(server), &mut watch)?;
+        self.carry_out(Request::FinishDrain(server), watch)
     }
 
     /// Returns when the memory server is in the map and up.
