@@ -75,6 +75,7 @@ struct Dial {
     local: Identity,
     /// The name's addresses that have not been tried, last first.
     untried: Vec<SocketAddr>,
+    trying: Option<SocketAddr>,
 }
 
 impl Links {
@@ -285,7 +286,7 @@ impl Links {
 
     pub fn dial(&mut self, id: LinkId, name: &str, local: Identity) {
         let untried = Vec::from_iter(name.parse().ok());
-        let dial = Dial { id, name: name.to_owned(), local, untried };
+        let dial = Dial { id, name: name.to_owned(), local, untried, trying: None };
         if !dial.untried.is_empty() {
             return self.connect(dial);
         }
@@ -314,6 +315,7 @@ impl Links {
 
     fn connect(&mut self, mut dial: Dial) {
         let address = dial.untried.pop().expect("there is an address to try");
+        dial.trying = Some(address);
         let connection = Connection::dial(address, dial.local, self.secret.as_ref());
         match connection.and_then(|connection| self.insert(connection)) {
             Ok(key) => {
@@ -338,8 +340,9 @@ impl Links {
 
     pub fn close(&mut self, id: LinkId) {
         self.resolving.retain(|dial| dial.id != id);
-        if let Some(&key) = self.keys.get(&id) {
-            self.remove(key);
+        let Some(&key) = self.keys.get(&id) else { return };
+        if let Some(address) = self.remove(key).dial.and_then(|dial| dial.trying) {
+            self.resolver.note_unanswered(address.ip());
         }
     }
 

@@ -1,8 +1,11 @@
 //! An authenticated TCP connection on tokio that carries one message in each frame.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hotshard_link::{Secret, start_handshake};
 use hotshard_wire::handshake::{self, Side};
 use hotshard_wire::verb::{DONE, Verb};
@@ -16,6 +19,8 @@ use tokio::sync::oneshot;
 
 /// The kernel closes a connection whose far end has vanished after a few of these.
 const KEEPALIVE: Duration = Duration::from_secs(2);
+/// How long one of a name's addresses is tried alone, before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(50);
 
 pub struct Connection(BufReader<TcpStream>);
 
@@ -30,7 +35,7 @@ impl Connection {
         let (done, resolved) = oneshot::channel();
         hotshard_link::resolve(address, move |addresses| drop(done.send(addresses)));
         let addresses = resolved.await.map_err(io::Error::other)??;
-        let stream = TcpStream::connect(addresses.as_slice()).await?;
+        let stream = connect_to_any(&addresses).await?;
         let (connection, found) = Self::open(stream, Side::Dialer, local, secret).await?;
         if found.role != remote {
             return Err(io::Error::other(format!("it is a {:?}, not a {remote:?}", found.role)));
@@ -69,7 +74,7 @@ impl Connection {
         }
     }
 
-    pub fn peer_address(&self) -> io::Result<std::net::SocketAddr> {
+    pub fn peer_address(&self) -> io::Result<SocketAddr> {
         self.0.get_ref().peer_addr()
     }
 
@@ -134,6 +139,23 @@ impl Connection {
     pub async fn claim(&mut self) -> io::Result<u64> {
         let [cluster] = self.run(&[Verb::Read { offset: region::CLAIM, length: 8 }]).await?;
         Ok(cluster)
+    }
+}
+
+/// Prefers the earlier addresses, but one that drops packets does not use up the caller's time.
+async fn connect_to_any(mut untried: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.extend(untried.split_off_first().copied().map(TcpStream::connect));
+        tokio::select! {
+            biased;
+            ended = attempts.next() => match ended {
+                Some(Err(_)) if !attempts.is_empty() || !untried.is_empty() => {}
+                Some(last) => return last,
+                None => return Err(io::Error::other("the name has no address")),
+            },
+            () = tokio::time::sleep(HEAD_START), if !untried.is_empty() => {}
+        }
     }
 }
 

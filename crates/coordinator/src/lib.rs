@@ -19,6 +19,7 @@ mod lineup;
 mod listener;
 mod monitor;
 mod peer;
+mod place;
 mod raft;
 mod restart;
 mod run;

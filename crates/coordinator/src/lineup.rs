@@ -71,6 +71,12 @@ impl Pool {
         self.servers.iter().any(|(_, it)| *it == server)
     }
 
+    /// The server that is listed by this name, and where it was last found.
+    pub fn home_of(&self, name: &str) -> Option<(u64, SocketAddr)> {
+        let (_, server) = self.servers.iter().find(|(at, _)| at == name)?;
+        Some((*server, *self.sockets.get(server)?))
+    }
+
     /// The server that listened where a dial of `address` has just led. A name may lead to the wrong host.
     pub fn server_listening(&self, address: &str, socket: SocketAddr) -> Option<u64> {
         let (_, server) = self.servers.iter().find(|(at, _)| at == address)?;

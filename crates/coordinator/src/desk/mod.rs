@@ -287,7 +287,7 @@ impl Desk {
             }
             Output::Probe(_) if self.probes.len() >= MAX_PROBES => {}
             Output::Probe(asked) => {
-                self.probes.spawn(probe::probe(asked, self.shared.secret.clone()));
+                self.probes.spawn(probe::probe(asked, self.shared.clone()));
             }
         }
     }

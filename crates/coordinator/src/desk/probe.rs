@@ -3,31 +3,37 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_control::{Notice, Probe, Probed};
-use hotshard_link::Secret;
 use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, frame, region};
 
 use crate::connection::{Connection, within};
+use crate::place;
+use crate::shared::Shared;
 
 const LIMIT: Duration = Duration::from_secs(1);
 const WORD: usize = 8;
 
-pub async fn probe(probe: Probe, secret: Option<Secret>) -> (Probe, Probed) {
-    let result = within(LIMIT, visit(&probe, secret.as_ref())).await.unwrap_or_else(|error| {
+pub async fn probe(probe: Probe, shared: Arc<Shared>) -> (Probe, Probed) {
+    let result = within(LIMIT, visit(&probe, &shared)).await.unwrap_or_else(|error| {
         tracing::debug!(address = ?probe.address, %error, "cannot reach a memory server");
         Probed::Unreachable
     });
     (probe, result)
 }
 
-async fn visit(probe: &Probe, secret: Option<&Secret>) -> io::Result<Probed> {
+async fn visit(probe: &Probe, shared: &Shared) -> io::Result<Probed> {
+    let secret = shared.secret.as_ref();
     let (mut connection, Identity { incarnation, region_bytes, .. }) =
         Connection::dial(&probe.address, Role::Coordinator, Role::MemoryServer, secret).await?;
-    let is_name = probe.address.parse::<SocketAddr>().is_err();
-    let resolved = is_name.then(|| connection.peer_address()).transpose()?;
+    let socket = connection.peer_address()?;
+    let resolved = match probe.address.parse::<SocketAddr>() {
+        Ok(_) => None,
+        Err(_) => Some(place::of(shared, &probe.address, incarnation, socket).await),
+    };
     connection.send_frame(&request(probe, incarnation)).await?;
     let reply = connection.receive_frame(1 + 4 * WORD + region::RACK_BYTES).await?;
     let Some((&DONE, ([claim, leaving, asked, answered, rack @ ..], _))) =

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::{Raise, Stamp, note};
 use crate::connection::{Connection, within};
 use crate::lineup::Pool;
+use crate::place;
 use crate::shared::Shared;
 
 const LIMIT: Duration = Duration::from_secs(1);
@@ -97,7 +98,8 @@ async fn open(shared: &Shared, pool: &Pool, address: &str) -> io::Result<Link> {
             .await?;
     let server = server.incarnation;
     if !pool.has(server) {
-        if let Some(gone) = pool.server_listening(address, connection.peer_address()?) {
+        let socket = place::of(shared, address, server, connection.peer_address()?).await;
+        if let Some(gone) = pool.server_listening(address, socket) {
             shared.stamps.note_gone(gone);
         }
         if connection.claim().await? != pool.cluster {

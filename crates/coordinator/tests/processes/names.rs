@@ -1,16 +1,22 @@
-//! Coordinators that know each other by names, with a resolver that is slow.
+//! Coordinators that are known by names, which are slow to resolve or have several addresses.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 use std::{mem, thread};
 
+use hotshard_client::{Config, Store};
+use hotshard_coordinator::admin::Client;
 use libc::addrinfo;
+use socket2::{Domain, Socket, Type};
 
 use crate::faults::holds;
-use crate::group::{Group, Launch};
+use crate::group::{Group, Launch, eventually};
 use crate::node::Witness;
 
 const SLOW_NAME: &CStr = c"slow.test";
+/// It leads to 127.0.0.2, and then to 127.0.0.1.
+const DOUBLE_NAME: &CStr = c"double.test";
 pub const MOVABLE_NAME: &CStr = c"movable.test";
 
 type Lookup = unsafe extern "C" fn(
@@ -37,7 +43,12 @@ unsafe extern "C" fn getaddrinfo(
             host = if holds("misled") { c"127.0.0.2" } else { c"127.0.0.1" }.as_ptr();
         }
         let real = libc::dlsym(libc::RTLD_NEXT, c"getaddrinfo".as_ptr());
-        mem::transmute::<*mut c_void, Lookup>(real)(host, service, hints, found)
+        let real = mem::transmute::<*mut c_void, Lookup>(real);
+        if CStr::from_ptr(host) == DOUBLE_NAME {
+            assert_eq!(real(c"127.0.0.2".as_ptr(), service, hints, found), 0);
+            return real(c"127.0.0.1".as_ptr(), service, hints, &raw mut (**found).ai_next);
+        }
+        real(host, service, hints, found)
     }
 }
 
@@ -56,4 +67,32 @@ fn a_resolver_that_takes_a_second_stops_no_start_and_no_election() {
     witness.commit(&group);
     group.kill(group.leader());
     witness.commit(&group);
+}
+
+/// Runs `test` with a name for a coordinator whose first address drops every packet.
+fn with_a_silent_first_address(test: impl FnOnce(&Group, String)) {
+    let group = Group::serving(1);
+    let port = group.addresses[0].parse::<SocketAddr>().unwrap().port();
+    let first = SocketAddr::from(([127, 0, 0, 2], port));
+    let full = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    full.set_reuse_address(true).unwrap();
+    full.bind(&first.into()).and_then(|()| full.listen(0)).unwrap();
+    let _fills_the_backlog = TcpStream::connect(first).unwrap();
+    test(&group, format!("{}:{port}", DOUBLE_NAME.to_str().unwrap()));
+}
+
+#[test]
+fn an_operator_gets_past_an_address_that_never_answers() {
+    with_a_silent_first_address(|_, name| {
+        let client = Client::new(vec![name], None);
+        eventually("it answers", || client.status().ok());
+    });
+}
+
+#[test]
+fn a_node_gets_past_an_address_that_never_answers() {
+    with_a_silent_first_address(|group, name| {
+        let _node = Store::join(Config::new([name])).unwrap();
+        eventually("it has a link", || (group.health(0).node_links > 0).then_some(()));
+    });
 }
