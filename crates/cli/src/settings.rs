@@ -14,8 +14,8 @@ use toml::{Table, Value};
 /// The id of the argument that names the file.
 const CONFIG: &str = "config";
 
-/// Puts the flags from any `--config` file before those that were typed, which therefore win. A
-/// setting that conflicts with a typed flag is left out.
+/// Puts the flags from any `--config` file before those that were typed. A setting that was
+/// also typed, or that conflicts with a typed flag, is left out.
 pub fn expand(command: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
     let Ok(matches) = command.clone().ignore_errors(true).try_get_matches_from(&arguments) else {
         return Ok(arguments);
@@ -73,7 +73,7 @@ fn read(path: &Path, command: &Command, typed: &ArgMatches) -> Result<Vec<OsStri
 fn is_overridden(setting: &Arg, command: &Command, typed: &ArgMatches) -> bool {
     let excludes = |one, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
     command.get_arguments().any(|flag| {
-        (excludes(flag, setting) || excludes(setting, flag))
+        (flag == setting || excludes(flag, setting) || excludes(setting, flag))
             && typed.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
     })
 }
@@ -98,4 +98,24 @@ pub fn part(text: &str) -> Result<(NonZeroU32, NonZeroU32), &'static str> {
     let parse = |(part, parts): (&str, &str)| Some((part.parse().ok()?, parts.parse().ok()?));
     let part = text.split_once('/').and_then(parse).filter(|(part, parts)| part <= parts);
     part.ok_or("expected a part such as 2/3, counted from 1")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn a_typed_list_replaces_that_of_the_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "data = 'd'\nprefix = ['a', 'b']").unwrap();
+        for (typed, expected) in [("--prefix=c", &["c"][..]), ("--data=e", &["a", "b"])] {
+            let line = ["hotshard", "ledger", typed, "--config", file.path().to_str().unwrap()];
+            let line = expand(crate::Command::command(), line.map(OsString::from).into()).unwrap();
+            let matches = crate::Command::command().try_get_matches_from(line).unwrap();
+            let prefixes = matches.subcommand().unwrap().1.get_many::<String>("prefix").unwrap();
+            assert_eq!(Vec::from_iter(prefixes), expected);
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! How a node joins, and why it might not.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::time::Duration;
 
 use hotshard_link::{
@@ -131,8 +131,14 @@ impl Config {
         routes_to: impl Fn(&str) -> R,
     ) -> Result<(SocketAddr, Option<String>), JoinError> {
         let (listen, is_default) = (self.listen, self.listen == Self::ANY_ADDRESS);
-        match self.advertise.as_deref().and_then(port_of) {
-            Some(port) if is_default => return Ok(((listen.ip(), port).into(), None)),
+        match self.advertise.as_deref().and_then(|it| Some((it, port_of(it)?))) {
+            Some((given, port)) if is_default => {
+                let ends = Vec::from_iter(routes_to(given));
+                let is_ipv6 = host_of(given).contains(':')
+                    || !ends.is_empty() && ends.iter().all(|(_, it)| it.is_ipv6());
+                let any = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { listen.ip() };
+                return Ok(((any, port).into(), None));
+            }
             None if is_default && self.secret.is_none() => {
                 return Ok(((Ipv4Addr::LOCALHOST, 0).into(), None));
             }
@@ -173,6 +179,7 @@ mod tests {
         let routes_to = |peer: &str| {
             let ends = match host_of(peer) {
                 "far" => ["10.0.0.5", "10.0.0.1"],
+                "six" => ["fd00::5"; 2],
                 "own" | "localhost" => ["127.0.0.1"; 2],
                 _ => return None,
             };
@@ -193,6 +200,8 @@ mod tests {
         assert_eq!(choose("own:1", "", None).unwrap(), "0.0.0.0:0 own");
         assert_eq!(choose("far:1", "0.0.0.0:7300", None).unwrap(), "0.0.0.0:7300 10.0.0.5");
         assert_eq!(choose("gone:1", "", Some("own:7300")).unwrap(), "0.0.0.0:7300 ");
+        assert_eq!(choose("gone:1", "", Some("[fd00::5]:7300")).unwrap(), "[::]:7300 ");
+        assert_eq!(choose("gone:1", "", Some("six:7300")).unwrap(), "[::]:7300 ");
         assert_eq!(choose("gone:1", "", None), None);
     }
 

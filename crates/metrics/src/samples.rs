@@ -1,5 +1,6 @@
 //! The values of one scrape.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use prometheus_client::collector::Collector;
@@ -43,7 +44,7 @@ struct Metric {
 enum Values {
     Counter(u64),
     Gauge(f64),
-    Labelled(&'static str, Vec<(String, f64)>),
+    Labelled(&'static str, BTreeMap<String, f64>),
     Histogram { sum: f64, buckets: Vec<(f64, u64)> },
 }
 
@@ -58,7 +59,7 @@ impl Samples {
         self.0.push(Metric { name: name.into(), help, values: Values::Gauge(value.into()) });
     }
 
-    /// One gauge for each value of `label`.
+    /// One gauge for each value of `label`. If a value comes twice, the later gauge counts.
     pub fn gauges(
         &mut self,
         name: impl Into<String>,
@@ -103,5 +104,24 @@ impl Values {
                 encoder.encode_histogram::<NoLabelSet>(*sum, count, buckets, None)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prometheus_client::encoding::text::encode;
+    use prometheus_client::registry::Registry;
+
+    use super::*;
+
+    #[test]
+    fn two_lives_of_a_process_make_one_series() {
+        let (mut samples, mut registry) = (Samples::default(), Registry::default());
+        samples.gauges("late", "Late", "node", [("a".into(), 1.0), ("a".into(), 0.0)]);
+        registry.register_collector(Box::new(samples));
+        let mut page = String::new();
+        encode(&mut page, &registry).unwrap();
+        let series = Vec::from_iter(page.lines().filter(|line| !line.starts_with('#')));
+        assert_eq!(series, [r#"late{node="a"} 0.0"#]);
     }
 }

@@ -17,8 +17,11 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [lost-folder-revives-replaced-run](lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
 | [misrouted-name-was-a-witness](misrouted-name-was-a-witness.md) | 2027-01-07 | A name that led to the wrong server counted as a witness. |
 | [namesake-ends-takeover](namesake-ends-takeover.md) | 2027-01-07 | A new server under a cut-off server's name ended a pending takeover. |
+| [nodes-stayed-with-a-replaced-coordinator](nodes-stayed-with-a-replaced-coordinator.md) | 2027-01-09 | Nodes stayed with a coordinator that had been replaced. |
 | [one-bit-in-the-era](one-bit-in-the-era.md) | 2027-01-07 | One flipped bit in one memory server stopped every coordinator. |
 | [other-clusters-coordinator](other-clusters-coordinator.md) | 2027-01-07 | Another cluster's coordinator kept an empty one from serving. |
+| [own-name-on-loopback](own-name-on-loopback.md) | 2027-01-09 | Hosts that resolve their own name to loopback stayed down after a power cut. |
+| [parent-folder-had-to-be-readable](parent-folder-had-to-be-readable.md) | 2027-01-09 | A coordinator did not start unless it could list its folder's parent. |
 | [power-cut-with-names](power-cut-with-names.md) | 2027-01-07 | With servers listed by name, a cluster did not come back from a power cut. |
 | [removed-server-still-in-use](removed-server-still-in-use.md) | 2027-01-08 | `remove --lose-data` let both sides of a takeover serve. |
 | [replace-not-agreed](replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
@@ -29,6 +32,7 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [restart-with-one-down](restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [same-address-two-majorities](same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement had its predecessor's address. |
 | [seats-run-out](seats-run-out.md) | 2027-01-07 | After 512 joins with no steward, no node could join again. |
+| [second-address-never-tried](second-address-never-tried.md) | 2027-01-09 | A name's second address was never tried if the first dropped packets. |
 | [survey-closes-its-link](survey-closes-its-link.md) | 2027-01-07 | A survey of a very large pool closed its link. |
 | [takeover-shrinks-the-pool](takeover-shrinks-the-pool.md) | 2027-01-07 | `add` and `remove` gave new coordinators a majority of the pool. |
 | [takeover-with-a-stale-log](takeover-with-a-stale-log.md) | 2027-01-07 | Newcomers took the pool over with a log that the old majority had left behind. |

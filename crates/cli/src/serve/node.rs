@@ -134,7 +134,7 @@ pub fn run(args: Args) -> Result<()> {
         hotshard_link::prefault_heap(args.memory);
     }
     let defaults = Config::new(&args.coordinators);
-    let store = Store::join(Config {
+    let config = Config {
         listen: args.listen,
         advertise: args.advertise,
         secret: process.secret.clone(),
@@ -145,7 +145,8 @@ pub fn run(args: Args) -> Result<()> {
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..args.route.tuning() },
         threads: args.threads.unwrap_or(defaults.threads),
         ..defaults
-    })?;
+    };
+    let store = ports::start_node(config, &process.stop, |config| Ok(Store::join(config)?))?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
     let redis = Arc::new(Mutex::new(Port { server, stopping: false }));
     process.serve_metrics(Measured { node: store.metrics(), redis: redis.clone() })?;

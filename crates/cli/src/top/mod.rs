@@ -4,6 +4,7 @@ mod history;
 mod screen;
 
 use std::io::{self, IsTerminal};
+use std::mem::ManuallyDrop;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use hotshard_control::Status;
 use hotshard_coordinator::admin::{self, Client};
 use ratatui::DefaultTerminal;
 use ratatui::buffer::Buffer;
-use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
+use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use ratatui::layout::Rect;
 use ratatui::widgets::Widget;
 
@@ -43,9 +44,19 @@ pub fn run(args: Args) -> Result<()> {
         return say(as_text(Screen { history: &history, access: &access }));
     }
     let stop = Stop::on_signal()?;
-    let watched = watch(&mut ratatui::try_init()?, history, &access, &readings, &stop);
-    ratatui::restore();
+    // Dropping it would panic if the terminal has closed.
+    let mut terminal = ManuallyDrop::new(ratatui::try_init()?);
+    let watched = watch(&mut terminal, history, &access, &readings, &stop);
+    _ = (ratatui::try_restore(), terminal.show_cursor());
     watched
+}
+
+/// On its own thread, because the wait for an event never ends once the terminal has closed.
+fn keep_listening() -> Receiver<io::Result<Event>> {
+    let (sender, events) = mpsc::sync_channel(1);
+    let next = || event::poll(KEY_POLL)?.then(event::read).transpose();
+    thread::spawn(move || while next().transpose().is_none_or(|it| sender.send(it).is_ok()) {});
+    events
 }
 
 /// On its own thread, so that keys are heard while the coordinators are silent.
@@ -67,14 +78,15 @@ fn watch(
     readings: &Receiver<Reading>,
     stop: &Stop,
 ) -> Result<()> {
-    let mut stale = true;
-    while !stop.is_requested() {
+    let (events, mut stale) = (keep_listening(), true);
+    while !stop.is_requested() && io::stdout().is_terminal() {
         if stale {
             let screen = Screen { history: &history, access };
             terminal.draw(|frame| frame.render_widget(screen, frame.area()))?;
         }
-        stale = event::poll(KEY_POLL)?;
-        if stale && let Some(key) = event::read()?.as_key_press_event() {
+        let event = events.recv_timeout(KEY_POLL).ok().transpose()?;
+        stale = event.is_some();
+        if let Some(key) = event.and_then(|it| it.as_key_press_event()) {
             match (key.code, key.modifiers) {
                 (KeyCode::Char('q') | KeyCode::Esc, _) => break,
                 (KeyCode::Char('c'), KeyModifiers::CONTROL) => break,

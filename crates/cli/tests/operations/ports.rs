@@ -1,9 +1,9 @@
-//! A process can be started while its killed predecessor still holds the ports.
+//! A process can be started while its killed predecessor still holds the ports, or before names resolve.
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 
-use hotshard_cluster::PortRange;
+use hotshard_cluster::{PortRange, Signal};
 
 use crate::support::{Running, eventually, hotshard};
 
@@ -32,5 +32,22 @@ fn every_role_waits_for_each_of_its_ports() {
         eventually(&format!("`{line}` listens"), || {
             says(" started") && TcpStream::connect(held).is_ok()
         });
+    }
+}
+
+#[test]
+fn nodes_and_ledgers_wait_for_the_names_of_the_coordinators() {
+    for role in ["node --no-redis", "ledger --data data --prefix a"] {
+        let dir = tempfile::tempdir().unwrap();
+        let log = dir.path().join("log");
+        // No name server is asked about an empty label.
+        let mut command = hotshard(role.split(' ').chain(["--coordinators", "not..yet:1"]));
+        command.env("HOTSHARD_SECRET", "a secret that is long enough").current_dir(&dir);
+        let mut process = Running::start(command.stderr(File::create(&log).unwrap()));
+        eventually("it waits", || {
+            assert_eq!(process.0.try_wait().unwrap(), None);
+            fs::read_to_string(&log).unwrap().contains("waiting for one")
+        });
+        process.stop(Signal::TERM);
     }
 }

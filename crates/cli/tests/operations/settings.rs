@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use hotshard_cluster::{Cluster, PortRange, Role, Signal, Spec, http_get};
@@ -137,4 +139,43 @@ fn a_typed_flag_overrides_the_settings_that_it_conflicts_with() {
         let mut command = hotshard(["node", "--secret-file", "/nonexistent", typed, "--config"]);
         fails(command.arg(&file), complaint);
     }
+}
+
+#[test]
+fn every_packaged_unit_waits_until_its_process_is_ready() {
+    let units = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/systemd");
+    for name in ["coordinator@", "ledger", "memory-server", "node", "steward"] {
+        let unit = fs::read_to_string(units.join(format!("hotshard-{name}.service"))).unwrap();
+        for setting in ["Type=exec", "TimeoutStartSec=infinity", "DefaultDependencies=no"] {
+            assert!(unit.lines().any(|line| line == setting), "{name} lacks {setting}");
+        }
+        let waits = |line: &str| line.starts_with("ExecStartPost=") && line.contains("/ready");
+        assert!(unit.lines().any(waits), "{name}");
+    }
+}
+
+#[test]
+fn a_coordinator_needs_only_to_pass_through_the_parent_of_its_folder() {
+    const NOBODY: u32 = 65534;
+    let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(2).unwrap());
+    let [own, server] = [0, 1].map(|nth| format!("127.0.0.1:{}", ports.first() + nth));
+    let data = dir.path().join("map");
+    fs::create_dir(&data).unwrap();
+    // Another user may have no way to the program or the folder, so both are opened for it.
+    let mut command = std::process::Command::new("/proc/self/fd/0");
+    command.stdin(fs::File::open(PROGRAM).unwrap()).stdout(fs::File::open(&data).unwrap());
+    command.args(["coordinator", "--id=0", "--data=/proc/self/fd/1/"]).env_clear();
+    command.args(["--coordinators", &own, "--memory-servers", &server]);
+    if rustix::process::geteuid().is_root() {
+        std::os::unix::fs::chown(&data, Some(NOBODY), None).unwrap();
+        command.uid(NOBODY);
+    }
+    let set_mode = |mode| fs::set_permissions(&dir, fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(0o111);
+    let mut coordinator = Running::start(&mut command);
+    eventually("it answers", || {
+        assert_eq!(coordinator.0.try_wait().unwrap(), None);
+        hotshard(["status", "--coordinators", &own]).output().unwrap().status.success()
+    });
+    set_mode(0o700);
 }

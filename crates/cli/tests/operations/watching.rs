@@ -1,8 +1,10 @@
 //! Metrics, health, logs and `top`.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpListener;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -108,6 +110,31 @@ fn top_shows_a_hot_key_with_its_control_characters_escaped() {
     for part in ["Healthy", "node-2", "memory-server-2", "local copy", "Hottest shards"] {
         assert!(screen.contains(part), "{part} is not in:\n{screen}");
     }
+}
+
+#[test]
+fn top_ends_when_its_terminal_closes() {
+    let local = Local::with(|spec| spec.nodes = 1);
+    let mut options = fs::File::options();
+    let mut window =
+        options.read(true).write(true).custom_flags(libc::O_NOCTTY).open("/dev/ptmx").unwrap();
+    let size = libc::winsize { ws_row: 24, ws_col: 80, ws_xpixel: 0, ws_ypixel: 0 };
+    // SAFETY: each call gets an open terminal and the argument that it expects. The last makes a new descriptor.
+    let terminal = unsafe {
+        let (window, flags) = (window.as_raw_fd(), libc::O_RDWR | libc::O_NOCTTY | libc::O_CLOEXEC);
+        assert_eq!((libc::unlockpt(window), libc::ioctl(window, libc::TIOCSWINSZ, &size)), (0, 0));
+        fs::File::from_raw_fd(libc::ioctl(window, libc::TIOCGPTPEER, flags))
+    };
+    let mut top =
+        Running::start(local.command("top").stdin(terminal.try_clone().unwrap()).stdout(terminal));
+    // Each frame hides the cursor, so after two it has begun to wait for keys.
+    let (mut drawn, mut chunk) = (Vec::new(), [0; 4096]);
+    while memchr::memmem::find_iter(&drawn, b"\x1b[?25l").count() < 2 {
+        let length = window.read(&mut chunk).unwrap();
+        drawn.extend(&chunk[..length]);
+    }
+    drop(window);
+    eventually("it ends", || top.0.try_wait().unwrap().is_some());
 }
 
 #[test]

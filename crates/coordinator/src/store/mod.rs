@@ -54,7 +54,11 @@ fn create_private(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
         _ => {}
     }
-    sync_folder(&folder.join(".."))
+    // A parent that cannot be read was not made here.
+    match sync_folder(&folder.join("..")) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        synced => synced,
+    }
 }
 
 /// Opens or creates a file in the folder that only its owner may read.
