@@ -28,3 +28,4 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [two-coordinators-drained](two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
 | [typed-list-added-to-the-file](typed-list-added-to-the-file.md) | 2027-01-09 | A typed `--prefix` was added to those of the settings file. |
 | [units-started-too-soon](units-started-too-soon.md) | 2027-01-09 | A systemd unit counted as started before its process was ready. |
+| [unraised-formats](unraised-formats.md) | 2027-01-09 | Formats and steps had changed since 0.4.0 under its versions, so its folders would not have opened. |

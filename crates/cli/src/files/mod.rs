@@ -12,6 +12,7 @@ pub mod folders;
 mod format;
 mod gaps;
 pub mod jsonl;
+pub mod label;
 mod members;
 mod missing;
 mod parquet;
@@ -42,8 +43,9 @@ pub use self::gaps::{Columns, Gaps};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// The longest row of text. It leaves room for the longest value with every byte escaped.
-const MAX_ROW_BYTES: usize = 8 << 20;
+/// The longest row of text. It leaves room for the longest hash in a dump, where a byte can take six, and
+/// the names of fields that expire come twice.
+const MAX_ROW_BYTES: usize = 13 * MAX_VALUE;
 
 /// Files that were joined have a byte order mark where each of them began.
 const JOINT: &str = "\u{feff}";
@@ -116,7 +118,11 @@ pub struct Row<'a> {
 impl Row<'_> {
     fn within_limits(self) -> Result<Self> {
         ensure!(self.key.len() <= MAX_KEY, Error::KeyTooLong);
-        ensure!(self.value.len() <= MAX_VALUE, Error::ValueTooLong);
+        let length = match self.kind {
+            Kind::String => self.value.len(),
+            Kind::Hash => Fields::new(&self.value).given_length(),
+        };
+        ensure!(length <= MAX_VALUE, Error::ValueTooLong);
         Ok(self)
     }
 
@@ -199,12 +205,13 @@ pub fn open<'a>(
     let chosen = options.format.or(Format::of_binary(head(&input))?);
     match chosen.unwrap_or_else(|| Format::named_by(path)) {
         Format::Dump => return Ok(Box::new(dump::Reader::new(input)?)),
+        _ if head(&input).is_empty() => bail!(Empty),
         Format::Parquet if chosen.is_some() => bail!(
             "this is a Parquet file, which is read from its end. Give its path, with no pipe and no \
              compression around it"
         ),
         Format::Parquet => bail!("this is not a Parquet file, or its start is damaged"),
-        Format::Csv | Format::Jsonl => ensure!(!head(&input).is_empty(), Empty),
+        Format::Csv | Format::Jsonl => {}
     }
     let input = peek(text::decoded(input), format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {

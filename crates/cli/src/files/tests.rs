@@ -10,6 +10,8 @@ use super::*;
 mod missing;
 mod pipelines;
 
+const LABEL: label::Label = label::Label { era: Era(7), part: 1, parts: 1, began: UnixMillis(9) };
+
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
@@ -44,7 +46,7 @@ fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
 
 fn dump_of(rows: &[Row]) -> Vec<u8> {
     let mut file = Vec::new();
-    let mut writer = dump::Writer::new(&mut file, hotshard_control::Era(7)).unwrap();
+    let mut writer = dump::Writer::new(&mut file, LABEL).unwrap();
     for row in rows {
         let expires = if let Expiry::At(at) = row.expiry { Some(at) } else { None };
         writer
@@ -149,7 +151,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("a.csv", b"key,value,ttl_seconds\na,1,1.5\n", "line 2: ttl_seconds must be a whole"),
         ("a.csv", b"key,value,expires_at_ms\na,1,1800000000\n", "line 2: expires_at_ms must be"),
         ("a.csv", long_key.as_bytes(), "line 2: a key is at most"),
-        ("a.csv", endless.as_bytes(), "line 2: it is over 8 MiB"),
+        ("a.csv", endless.as_bytes(), "line 2: it is over 13 MiB"),
         ("a.csv --no-header", b"a;1,5\n", "line 1: cannot tell"),
         ("a.jsonl", b"\n{\"key\":\"a\"}\n", "line 2: the value is null or missing"),
         ("a.jsonl", b"{\"key\":\"a\",\"value\":1,\"ttl\":5}", "line 1: unknown field `ttl`"),
@@ -178,7 +180,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
-        ("a.dump", b"hotshard dump\n\x05\0", "the dump has version 5"),
+        ("a.dump", b"hotshard dump\n\x06\0", "the dump has version 6"),
         ("a.jsonl", b"{\"key\":1,\"fields\":{}}", "line 1: a hash needs at least one field"),
         (
             "a.jsonl",

@@ -5,6 +5,8 @@ mod bulk;
 mod collisions;
 mod crowding;
 mod damage;
+mod feed;
+mod files;
 mod last_index;
 mod ledger;
 mod library;
