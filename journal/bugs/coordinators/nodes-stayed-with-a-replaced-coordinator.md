@@ -14,12 +14,14 @@ A node dialled a coordinator again only if the link closed or fell silent. The o
 
 ## The fix
 
-A link is also dialled again once it has brought only refusals for 2 s, from a process that does not lead. The rule goes by answers and not by what the name resolves to, so a name that is wrong for a while breaks no working link.
+A coordinator that has been replaced is always in doubt: the pool shows it a later era, or it cannot read the pool. One in doubt now closes each node's link after 2 s of refusals, and the node dials the name again.
+
+The first attempt, b44d8ace, had nodes drop any link that brought only refusals for 2 s. Nodes that were left out for their cuts then reconnected to the followers, which counted them twice and so took the lead. The simulator showed that, and it was undone.
 
 ## The test
 
-`a_coordinator_that_only_refuses_is_looked_for_again` in `crates/node/src/channel/coordinators.rs`.
+`names::a_coordinator_in_doubt_makes_its_nodes_dial_again` in `crates/coordinator/tests/processes`.
 
 ## The cost
 
-A node that gets no lease reconnects to each follower every 2 s. The first new dial still goes to the remembered address, so the move takes about 4 s.
+Nodes reconnect every 2 s to a coordinator in doubt. The first new dial still goes to the remembered address, so the move takes about 4 s.

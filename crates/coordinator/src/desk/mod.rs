@@ -33,6 +33,8 @@ pub const QUEUE: usize = 1024;
 /// The most inputs that are taken from one queue between two polls.
 const BATCH: usize = 64;
 const MAX_PROBES: usize = 256;
+/// For how long a coordinator in doubt keeps a node's link.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(2);
 /// How many nodes are asked for the era at a time, and how often.
 const ERA_READERS: usize = 4;
 const ERA_PERIOD: Duration = Duration::from_millis(200);
@@ -263,16 +265,27 @@ impl Desk {
         self.shared.monitor.edit().health.node_links = self.links.len() as u64;
     }
 
+    /// Answers a renewal while in doubt. If that lasts, the node must dial again, since this coordinator's
+    /// address may by now lead to its successor.
+    fn refuse(&mut self, id: LinkId, grant: Grant, now: Moment) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if now - *link.refused.get_or_insert(now) > LONGEST_REFUSAL {
+            return self.close(id);
+        }
+        self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
+    }
+
     /// A coordinator in doubt may have a map that has forked, so no node hears of that. Unless it is known
     /// to be outdated it still tends the servers, since adding one may be its only way to reach the pool.
     fn carry_out(&mut self, output: Output, doubt: Option<Doubt>, now: Now) {
         match output {
             Output::Send(id, ToNode::Grant(grant)) if doubt.is_some() => {
-                self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
+                self.refuse(id, grant, now.moment)
             }
             Output::Send(id, _) if doubt.is_some() => self.close(id),
             _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind)) => {}
             Output::Send(id, ToNode::Grant(grant)) => {
+                self.links.entry(id).and_modify(|link| link.refused = None);
                 let grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
                 self.shared.monitor.edit().counters.leases_granted +=
                     u64::from(grant.lease_from.is_some());

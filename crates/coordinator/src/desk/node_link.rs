@@ -26,6 +26,8 @@ pub struct NodeLink {
     pub member: Option<Incarnation>,
     pub cluster: u64,
     pub asked_for_era: Option<Moment>,
+    /// Since when every renewal has been refused because the coordinator is in doubt.
+    pub refused: Option<Moment>,
     outbox: Arc<Outbox>,
     task: AbortHandle,
 }
@@ -58,7 +60,14 @@ impl NodeLink {
             }
             inbox.send((id, None)).await.ok();
         });
-        Self { member: None, cluster: 0, asked_for_era: None, outbox, task: task.abort_handle() }
+        Self {
+            member: None,
+            cluster: 0,
+            asked_for_era: None,
+            refused: None,
+            outbox,
+            task: task.abort_handle(),
+        }
     }
 
     /// Returns false if the node is too far behind.

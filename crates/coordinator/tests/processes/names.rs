@@ -1,4 +1,4 @@
-//! Coordinators that are known by names, which are slow to resolve or have several addresses.
+//! Coordinators that are known by names, which are slow to resolve, have several addresses, or move.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::net::{SocketAddr, TcpStream};
@@ -7,12 +7,16 @@ use std::{mem, thread};
 
 use hotshard_client::{Config, Store};
 use hotshard_coordinator::admin::Client;
+use hotshard_format::ids::MapVersion;
+use hotshard_map::{Renewal, ToCoordinator};
+use hotshard_wire::Role;
 use libc::addrinfo;
 use socket2::{Domain, Socket, Type};
 
+use crate::admin::with_servers;
 use crate::faults::holds;
 use crate::group::{Group, Launch, eventually};
-use crate::node::Witness;
+use crate::node::{Link, Witness};
 
 const SLOW_NAME: &CStr = c"slow.test";
 /// It leads to 127.0.0.2, and then to 127.0.0.1.
@@ -95,4 +99,16 @@ fn a_node_gets_past_an_address_that_never_answers() {
         let _node = Store::join(Config::new([name])).unwrap();
         eventually("it has a link", || (group.health(0).node_links > 0).then_some(()));
     });
+}
+
+#[test]
+fn a_coordinator_in_doubt_makes_its_nodes_dial_again() {
+    let (mut group, servers) = with_servers(3);
+    eventually("it knows the pool", || (group.view(0).status.memory_servers == 2).then_some(()));
+    (1..3).for_each(|id| group.kill(id));
+    drop(servers);
+    let renewal =
+        ToCoordinator::Renew(Renewal { have: MapVersion(u64::MAX), ..Renewal::default() });
+    let mut link = eventually("it answers", || Link::dial(&group.addresses[0], Role::Node).ok());
+    eventually("it closes the link", || link.send(&renewal).and_then(|()| link.frame()).err());
 }

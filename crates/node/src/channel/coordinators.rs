@@ -13,7 +13,7 @@ use crate::channel::dial::{Dial, Links};
 use crate::pace::Every;
 use crate::{Io, LinkId};
 
-/// A link that has been silent for this long, or has brought only refusals, is dialled again.
+/// A link that has been silent for this long is dialled again.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A node in a long turn repeats its last renewal this often, and for this long. After that it is too slow
 /// to answer a write in time, and is better evicted.
@@ -32,19 +32,12 @@ struct Coordinator {
     /// Its clock in the last grant on this link.
     echo: Moment,
     leading: bool,
-    /// Since when every answer on this link has had no lease, from a process that does not lead.
-    refusing: Option<Moment>,
     /// The cluster and the id that it gave on this link, and when it first did.
     named: Option<((u64, u64), Moment)>,
     out: Vec<u8>,
 }
 
 impl Coordinator {
-    /// One that has been replaced can answer like this for ever, while its address leads to its successor.
-    fn has_long_refused(&self) -> bool {
-        self.refusing.is_some_and(|since| self.heard - since > SILENCE)
-    }
-
     fn say(&mut self, message: &ToCoordinator) {
         let start = frame::begin(&mut self.out);
         append(message, &mut self.out);
@@ -95,7 +88,7 @@ impl Coordinators {
         let coordinator = &mut self.all[which];
         coordinator.dial.close(now, links);
         (coordinator.leading, coordinator.named, coordinator.renewed) = (false, None, None);
-        (coordinator.echo, coordinator.refusing) = (Moment::default(), None);
+        coordinator.echo = Moment::default();
         coordinator.out.clear();
     }
 
@@ -140,8 +133,6 @@ impl Coordinators {
         coordinator.dial.works();
         (coordinator.heard, coordinator.asked) = (now, None);
         (coordinator.leading, coordinator.echo) = (grant.leading, grant.clock);
-        let is_refusal = grant.lease_from.is_none() && !grant.leading;
-        coordinator.refusing = is_refusal.then(|| coordinator.refusing.unwrap_or(now));
         if let Some(from) = grant.lease_from.filter(|from| (self.joined..=now).contains(from)) {
             let end = self.grants.entry(grant.coordinator).or_default();
             *end = (from + less_drift(LEASE)).max(*end);
@@ -234,7 +225,7 @@ impl Coordinators {
                 coordinator.dial.poll(now, &coordinator.address, local, links, io);
                 continue;
             };
-            if now - coordinator.heard > SILENCE || is_astray || coordinator.has_long_refused() {
+            if now - coordinator.heard > SILENCE || is_astray {
                 self.close(which, now, links);
                 continue;
             }
@@ -251,47 +242,5 @@ impl Coordinators {
                 coordinator.out.clear();
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hotshard_wire::Role;
-
-    use super::*;
-    use crate::{Done, Ticket};
-
-    struct Dialled(Option<LinkId>);
-
-    impl Io for Dialled {
-        fn dial(&mut self, link: LinkId, _: &str, _: Identity) {
-            self.0 = Some(link);
-        }
-        fn close(&mut self, _: LinkId) {}
-        fn send(&mut self, _: LinkId, _: &[u8]) {}
-        fn send_datagram(&mut self, _: LinkId, _: &[u8]) {}
-        fn complete(&mut self, _: Ticket, _: Done) {}
-    }
-
-    /// How often a coordinator that always gives this answer is dialled in 5 s.
-    fn dials(answer: impl Fn(Moment) -> Grant) -> usize {
-        let (mut all, mut links) = (Coordinators::new(&["one".into()]), Links::default());
-        let (mut io, local, mut count) = (Dialled(None), Identity::anonymous(Role::Node), 0);
-        for now in (0..500).map(|step| Moment(step * 10_000_000)) {
-            all.poll(Renewal { sent: now, ..Renewal::default() }, local, &mut links, &mut io);
-            if let Some(link) = io.0.take() {
-                all.opened(0, link, now, &mut links);
-                count += 1;
-            }
-            all.granted(0, answer(now), now);
-        }
-        count
-    }
-
-    #[test]
-    fn a_coordinator_that_only_refuses_is_looked_for_again() {
-        assert_eq!(dials(|_| Grant::default()), 3);
-        assert_eq!(dials(|now| Grant { lease_from: Some(now), ..Grant::default() }), 1);
-        assert_eq!(dials(|_| Grant { leading: true, ..Grant::default() }), 1);
     }
 }
