@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 import redis
+
 import rig
 from connection import Connection
 
