@@ -27,6 +27,7 @@ and for a steward that left in the last minute, until another has joined in its 
 ## The tests
 
 The last three in `crates/control/tests/cluster/readiness.rs`, one for each case.
+`the_check_fails_from_the_moment_that_any_process_stops` then passed 60 of 60 runs, five at once on four busy cores, and 60 of 60 more with pauses of 50 to 300 ms in its processes.
 
 ## What it costs
 

@@ -29,6 +29,20 @@ With that fix and short pauses of its processes, the test still failed in 2 runs
 The leader knew of those from reports, which come every 100 ms, and the giver could be gone before the heir's next one. An heir now waives the bequest of a last index only after a report has named it.
 `an_heir_reports_a_last_index_before_it_lets_the_giver_go` in `steward/shard/custody.rs` tests that.
 
+That was not enough, since a leader that has just been elected has no report at all. The refusal of the last node's drain now goes by the map,
+which `a_leader_with_no_report_yet_names_the_last_indexes_of_the_last_node` tests.
+
+## Repeated runs
+
+Five ran at once on four busy cores. With pauses, a random process was stopped for 50 to 300 ms, again and again.
+
+| Code | No pauses | With pauses |
+|---|---|---|
+| The first fix | 30 of 30 passed | 28 of 30 |
+| With the heir's report | 30 of 30 | 24 of 30 |
+
+The last batch had so little CPU that healthy nodes were evicted and the lead kept changing. Four of its failures were that refusal. In one the first puts got `TRYAGAIN`, and in one `drain` did not find its node listed.
+
 ## What it costs
 
 A node whose last index has just moved stays for one more attempt, and a giver for up to 100 ms more.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{LastIndex, Member, MemberState, Proposal, Rack};
+use hotshard_map::{LastIndex, Member, MemberState, Placement, Proposal, Rack};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
@@ -153,7 +153,13 @@ impl Leader {
             Some(MemberState::Active) => {
                 if shards > 0 && !members.iter().any(|(id, row)| *id != node && row.takes_shards())
                 {
-                    return Err(Refusal::LastNode);
+                    // A new leader has no report yet, so this goes by the map.
+                    let owned = Placement { steward: node, owned: true };
+                    let own = view.map.shards.iter().filter(|row| row.placement == owned);
+                    return Err(match own.filter(|row| !view.map.can_load(&row.tables)).count() {
+                        0 => Refusal::LastNode,
+                        last => Refusal::LastIndexes(last as u64),
+                    });
                 }
                 self.batcher.push(Step::Proposal(node, Proposal::Drain));
             }

@@ -1,6 +1,6 @@
 //! A node falls silent while it has the last index of some shards.
 
-use hotshard_control::{LinkId, Progress, Refusal};
+use hotshard_control::{LinkId, Progress, Refusal, Request};
 use hotshard_map::{BequestKind, Proposal, ToCoordinator};
 
 use crate::model::{Cluster, Node, Shape, ms};
@@ -63,4 +63,15 @@ fn a_stranded_index_outlasts_an_heir_and_is_then_taken_as_the_sole_one() {
     cluster.control().received(LinkId(nth as u64), offer, now);
     cluster.within(ms(100), |it| it.map().stranded(shard).is_none());
     assert_eq!(cluster.map().bequest(shard).unwrap().kind, BequestKind::Sole);
+}
+
+#[test]
+fn a_leader_with_no_report_yet_names_the_last_indexes_of_the_last_node() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 1, ..Shape::default() });
+    cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = false);
+    cluster.within(ms(5000), |it| it.status().memory_servers == 1);
+    cluster.run(ms(100));
+    cluster.elect(1);
+    let (drain, now) = (Request::DrainNode(cluster.nodes[0].id.unwrap()), cluster.now);
+    assert!(matches!(cluster.control().request(drain, now), Err(Refusal::LastIndexes(_))));
 }
