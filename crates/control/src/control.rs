@@ -280,7 +280,7 @@ impl Control {
         if now.moment >= self.next_pass {
             self.next_pass = now.moment + (PASS_GAP * map.members.len() as u32).min(TICK / 2);
             ages.follow(state, leases, awake);
-            group.review(state, leases, self.leader.is_some(), awake);
+            group.review(state, stock, leases, self.leader.is_some(), awake);
             leases.poll(map, (now.moment, awake), group.standing(), out);
         }
         let mut next = self.feed.poll(map, now.moment, out).min(now.moment + TICK);

@@ -74,6 +74,8 @@ pub struct Globals {
     /// in that version, and none is added later.
     pub round: Option<MapVersion>,
     pub rules: Rules,
+    /// Only the room is left that freeing room needs. No record may be logged but in place of one in a victim.
+    pub scarce: bool,
 }
 
 /// The cluster at one version. Version zero is the default value.

@@ -131,6 +131,8 @@ pub struct Load {
     pub overfull: bool,
     /// If not 0, so many of the first keys are budgets, and clients write nothing but spends with ids.
     pub budgets: usize,
+    /// All keys are counters that are made with an id, and their names are `most_value_bytes` long.
+    pub caps: bool,
 }
 
 /// Faults that belong together.

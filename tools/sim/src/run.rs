@@ -83,7 +83,7 @@ impl World {
 
         for place in 0..load.keys {
             if self.dice.percent(load.filled_percent) {
-                let job = self.workload.plain_put(place, &mut self.dice);
+                let job = self.workload.first_write(place, self.now(), &mut self.dice);
                 self.call_any_node(job);
             }
             if place % 8 == 7 {

@@ -305,6 +305,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         expiring_percent: dice.pick(&[0, 0, 10, 50]),
         expire_at: None,
         budgets: 0,
+        caps: false,
         scan_every: dice.percent(30).then(|| dice.pick(&[10, 150, 150])),
         filled_percent: dice.pick(&[20, 60, 100, 100][if overfull { 1.. } else { 0.. }]),
         overfull,

@@ -6,7 +6,7 @@
 
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
-use hotshard_map::{LEAST_SPARES, Proposal, Space};
+use hotshard_map::{LEAST_SPARES, Map, Proposal, Space};
 
 use super::{Cleaner, DENSE};
 use crate::command::Step;
@@ -79,8 +79,8 @@ fn ceiling(view: View) -> Option<f64> {
 }
 
 /// The part of the ceiling that is kept for ids. Nothing tells beforehand how many will come.
-fn id_room(ceiling: f64, view: View) -> f64 {
-    let fixed = ID_BYTES / f64::from(view.map.settings.segment_bytes);
+fn id_room(ceiling: f64, map: &Map) -> f64 {
+    let fixed = ID_BYTES / f64::from(map.settings.segment_bytes);
     let (least, share, past) = FEW_SEGMENTS;
     let most = (ceiling * ID_SHARES.1).min(least.max((ceiling - past) * share));
     (fixed + ceiling * ID_SHARES.0).min(most)
@@ -88,7 +88,13 @@ fn id_room(ceiling: f64, view: View) -> f64 {
 
 /// The live data at which new keys are refused.
 fn limit(view: View) -> Option<f64> {
-    ceiling(view).map(|ceiling| ceiling - id_room(ceiling, view))
+    limit_of(view.state.pool.room_with_all(view.map, view.state.crew), view.map)
+}
+
+/// The same, for a pool with `room` for so many segments of records.
+pub(super) fn limit_of(room: i64, map: &Map) -> Option<f64> {
+    let ceiling = room as f64 * DENSE;
+    (room > 0).then(|| ceiling - id_room(ceiling, map))
 }
 
 /// The live data at which ids are rationed. They may take the slack that the ceiling leaves for cleaning,

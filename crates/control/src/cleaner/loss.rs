@@ -5,7 +5,9 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use tracing::warn;
 
-use super::{Cleaner, DENSE};
+use super::crowding::{limit_of, live};
+use super::{Cleaner, DENSE, Stock};
+use crate::State;
 use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
 use crate::leader::View;
@@ -13,8 +15,21 @@ use crate::pool::usable;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
 
-fn segments_without(server: ServerId, view: View) -> i64 {
-    view.state.pool.room_without(&[server], view.map, view.state.crew)
+/// The most live data, in segments, with which the other servers hold two replicas of everything, have room
+/// to repair and clean, and take new keys. Drains, late servers, racks and the status all go by this.
+fn limit_without(lost: &[ServerId], state: &State) -> f64 {
+    let (pool, map) = (&state.pool, &state.map);
+    let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
+    let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
+    for_keys.map_or(for_repair, |limit| limit.min(for_repair))
+}
+
+impl Stock {
+    /// How many more bytes of records the pool could take and still do without these servers, as far as is known.
+    pub fn room_without(&self, lost: &[ServerId], state: &State) -> i64 {
+        let limit = limit_without(lost, state) * f64::from(state.map.settings.segment_bytes);
+        limit.floor() as i64 - self.growth.live_bytes().max(0)
+    }
 }
 
 impl Cleaner {
@@ -56,18 +71,22 @@ impl Cleaner {
         largest.is_some_and(|server| self.is_plain(server, view).is_none())
     }
 
+    /// Segments that were written since the last survey may be denser than cleaning would leave them.
+    fn most_live(&self, view: View) -> f64 {
+        (self.needed(view) * DENSE).max(live(view))
+    }
+
     /// Whether the data fits without this server, if that does not depend on how much is garbage.
     fn is_plain(&self, server: ServerId, view: View) -> Option<bool> {
-        let room = segments_without(server, view);
-        (room < 0 || self.needed(view) <= room as f64).then_some(room >= 0)
+        let limit = limit_without(&[server], &view.state);
+        (limit < 0.0 || self.most_live(view) <= limit).then_some(limit >= 0.0)
     }
 
     fn room_without(&self, server: ServerId, view: View) -> Option<i64> {
-        let bytes = |segments: f64| segments * DENSE * f64::from(view.map.settings.segment_bytes);
-        let live = match self.is_plain(server, view) {
-            Some(_) => bytes(self.needed(view)),
-            None => view.stock.found().and(Some(view.stock.growth.live_bytes()))? as f64,
-        };
-        Some((bytes(segments_without(server, view) as f64) - live).floor() as i64)
+        if self.is_plain(server, view).is_none() {
+            return view.stock.found().map(|_| view.stock.room_without(&[server], &view.state));
+        }
+        let segments = limit_without(&[server], &view.state) - self.most_live(view);
+        Some((segments * f64::from(view.map.settings.segment_bytes)).floor() as i64)
     }
 }

@@ -84,8 +84,10 @@ impl Marks {
         // that would stop puts, so its lead is as long as the reserve if the garbage allows.
         let least = reserve.min(spare as f64 * CUSHION_SHARE).clamp(least, most);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
-        // Even with nothing to allocate, the members' open segments have some room.
-        let room = ((free.min(reserve) - deep) / 2.0).max(if free > deep { 1.0 } else { 0.25 });
+        // A round gives back more than it takes, so any victim may have the last free segment. Even with
+        // nothing to allocate, the members' open segments have some room.
+        let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
+        let room = ((free.min(reserve) - deep) / 2.0).max(least);
         let [budget, repair_budget] =
             [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
         let for_puts = (demand.rate * LEAD_SECONDS).max(reserve);

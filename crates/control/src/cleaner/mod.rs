@@ -222,7 +222,10 @@ impl Cleaner {
         if self.planned.finished < view.state.tally.rounds_finished
             && let Some((gain, shortage)) = self.planned.promised.take().zip(self.shortage.as_mut())
         {
-            shortage.learn(gain, supply, view);
+            // Tombstones may have taken the gain, which says nothing of how records pack.
+            let stored = totals.stored_bytes.saturating_sub(self.planned.totals.stored_bytes);
+            let taken = stored as f64 / f64::from(view.map.settings.segment_bytes);
+            shortage.learn((gain - taken).max(0.0), supply, view);
         }
         let findings = view.stock.found();
         let round = findings.map(|found| found.round);
@@ -397,7 +400,7 @@ impl Cleaner {
 /// second replicas go before puts.
 fn lowest(marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
     let goes_first = spent && view.map.servers.values().all(usable);
-    if goes_first { supply.deep as f64 + 2.0 } else { marks.floor }
+    if goes_first { (supply.deep + 2).max(supply.last + 1) as f64 } else { marks.floor }
 }
 
 /// The segments that new stewards are about to open. A round must not count on those.

@@ -15,7 +15,7 @@ use crate::repair::needs_repair;
 use crate::state::rack_domain;
 
 /// Racks are waived when the live data has this share of their room. It is past the ceiling, where they
-/// count again, so that growth alone does not get there.
+/// count again, so that growth alone does not get there. Between the two, they are waived once puts wait.
 const OVERFULL: f64 = 0.95;
 
 impl Cleaner {
@@ -23,14 +23,18 @@ impl Cleaner {
         let (map, state) = (view.map, &view.state);
         let overdue = || state.census.count(|_, homes| needs_repair(homes, view, servers)) > 0;
         let has_racks = map.servers.values().any(|row| row.berth.rack.is_some());
-        (has_racks && (state.racks_are_waived || overdue())).then_some(())?;
+        // The limit on growth counts the room of a server that is down.
+        let is_any_down = map.servers.values().any(|row| !row.up);
+        (has_racks && (state.racks_are_waived || is_any_down || overdue())).then_some(())?;
         let room = |domain: &dyn Fn(ServerId) -> Domain| {
             state.pool.room_by(domain, map, state.crew) as f64
         };
         let (apart, together) = (room(&|id| rack_domain(map, id)), room(&Domain));
         let is_free = apart >= together;
         if !state.racks_are_waived {
-            (!is_free && live(view) >= apart * OVERFULL && !has_one_domain(map)).then_some(())?;
+            let is_overfull = live(view) >= apart * OVERFULL
+                || self.shortage.is_some() && live(view) > apart * DENSE;
+            (!is_free && is_overfull && !has_one_domain(map)).then_some(())?;
             warn!("the racks have too little room to keep replicas apart");
             return Some(Step::WaiveRacks(true));
         }

@@ -26,8 +26,11 @@ pub(crate) struct Supply {
     /// The part of the reserve that only stewards' logs get, for deletes and cleaning. No table and no
     /// copy of a tail is taken from it.
     pub kept: u64,
-    /// The part of that which rounds are not planned to use, so that deletes always have a segment.
+    /// The part of that which rounds use only a little of at a time, so that deletes have a segment.
     pub deep: u64,
+    /// What freeing room needs. It is only for moving records out of victims, and for deletes that leave
+    /// no record. Tombstones and second replicas stop here.
+    pub last: u64,
     /// A domain with more room than all the others together, and by how many blocks.
     pub surplus: Option<(Domain, u64)>,
 }
@@ -84,8 +87,7 @@ impl Pool {
         if let homeless @ 1.. = self.homeless_bytes(lost, map) {
             return -(homeless.div_ceil(map.settings.segment_bytes.into()) as i64);
         }
-        let others =
-            regions(map, self.usable(map).map(|(id, ..)| id).filter(|id| !lost.contains(id)));
+        let others = self.others(lost, map);
         let gaps = self.table_blocks(map) / map.shards.len().max(1) as u64 / 2;
         let room = self.room_on(&others, map, crew);
         let blocks = others
@@ -95,6 +97,15 @@ impl Pool {
         // Segments do fit in the gaps, so the two allowances overlap.
         let beside_gaps = self.room_on(&others, map, Crew { stewards: 0, ..crew }) - gaps as i64;
         beside_gaps.min(room - (for_repair as i64).min(room.max(0) / 2))
+    }
+
+    /// What [`Self::room_with_all`] would be, if the other usable servers were all.
+    pub fn room_on_others(&self, lost: &[ServerId], map: &Map, crew: Crew) -> i64 {
+        self.room_on(&self.others(lost, map), map, crew)
+    }
+
+    fn others(&self, lost: &[ServerId], map: &Map) -> Vec<(Domain, u64)> {
+        regions(map, self.usable(map).map(|(id, ..)| id).filter(|id| !lost.contains(id)))
     }
 
     /// The bytes of these servers' tables for which no other has the room, even with no segment in the way.
@@ -215,6 +226,8 @@ impl Pool {
         let kept = deep.midpoint(reserve);
         // A lost server takes free space and the members' open segments at once, and cleaning must go on.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
+        // To empty one victim, every member may need a segment, while a third of its last one is still unused.
+        let last = (members as u64 * 4 / 3 + 2).min(kept).max(deep);
         let surplus = (self.emptiest(map))
             .and_then(|(domain, most)| Some((domain, (2 * most).checked_sub(free + 1)? + 1)));
         Supply {
@@ -224,6 +237,7 @@ impl Pool {
             reserve,
             kept,
             deep,
+            last,
             surplus,
         }
     }

@@ -58,6 +58,15 @@ impl Dealer {
 impl State {
     /// What the cluster lacks to form, if anything.
     pub(crate) fn lacks_to_form(&self) -> Option<String> {
+        let bytes = u64::from(self.map.settings.first_buckets) * BUCKET_BYTES;
+        self.lacks_parts().or_else(|| {
+            self.with_first_shards(&Hints::default()).is_none().then(|| format!(
+                "the pool has no room for two tables of {bytes} bytes for each shard; add a memory server, or start anew with more shards or fewer expected keys"
+            ))
+        })
+    }
+
+    fn lacks_parts(&self) -> Option<String> {
         let servers = self.map.servers.values().filter(|server| usable(server)).count();
         let wanted = self.roster.watched().count().max(2);
         let nodes = self.map.members.values().filter(|member| member.takes_shards()).count();
@@ -78,9 +87,16 @@ impl State {
 
     /// Nothing is allocated before this, so the first tables lie in memory that is still zero.
     pub(super) fn form(&mut self, hints: &Hints) {
-        if self.formed() || self.lacks_to_form().is_some() {
-            return;
+        if !self.formed()
+            && self.lacks_parts().is_none()
+            && let Some(formed) = self.with_first_shards(hints)
+        {
+            *self = formed;
         }
+    }
+
+    /// The state with all shards dealt, unless some table has no place.
+    fn with_first_shards(&self, hints: &Hints) -> Option<Self> {
         let mut formed = self.clone();
         let mut dealer = Dealer::new(self, hints);
         let (buckets, mut haunts) = (self.map.settings.first_buckets, BTreeMap::<_, Haunts>::new());
@@ -89,7 +105,7 @@ impl State {
         for id in (0..self.map.settings.shards).map(ShardId) {
             let placement = dealer.deal(sample.index_bytes(), 0, true);
             let haunts = haunts.entry(placement.steward).or_default();
-            let Some(mut tables) = formed.new_tables(buckets, haunts) else { return };
+            let mut tables = formed.new_tables(buckets, haunts)?;
             haunts.add(&tables);
             tables.generation = self.generation_of(&tables, None);
             let none = MapVersion(0);
@@ -105,7 +121,7 @@ impl State {
             formed.put_shard(id, row);
             formed.set_mark(Mark::Unwritten(id), !self.before_format(3));
         }
-        *self = formed;
+        Some(formed)
     }
 
     /// Deals an evicted node's shards out, the hottest first. With `lost`, they lose their tables.

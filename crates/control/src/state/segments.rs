@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Extent, Map, Member, Segment, SegmentState, Space};
+use hotshard_map::{Change, Extent, Map, Member, Rules, Segment, SegmentState, Space};
 use serde::{Deserialize, Serialize};
 
 use super::{Homes, Kind, State};
@@ -47,14 +47,16 @@ impl State {
         }
     }
 
-    /// Shows the headroom, and stops puts in the very version that first touches the reserve. The
-    /// leader would be too late.
+    /// Shows the headroom, and stops puts in the very version that first touches the reserve, and
+    /// tombstones in that which touches its last part. The leader would be too late.
     pub(super) fn guard_reserve(&mut self) {
         let supply = self.supply();
         self.map.globals.headroom = supply.headroom().try_into().unwrap_or(u32::MAX);
         if self.formed() && self.map.globals.space.has_room() && supply.free <= supply.reserve {
             self.map.globals.space = Space::Tight;
         }
+        self.map.globals.scarce =
+            self.formed() && supply.free <= supply.last && !self.map.before(Rules::V0_5);
     }
 
     /// Opens one segment for each list of servers to avoid, or none at all.

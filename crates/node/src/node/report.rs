@@ -54,13 +54,18 @@ impl Reporter {
 pub struct Told {
     all: i64,
     in_steps: i64,
+    shrinking: Every,
 }
 
 impl Told {
-    /// Tells of growth at each segment of it, and of all that is untold with each survey.
+    /// Tells of growth at each segment of it, and of all that is untold with each survey. Puts may
+    /// wait for the room that deletes have made, so those are told of soon, however few they are.
     fn update(&mut self, ctx: &mut Context, mut tell: impl FnMut(ToCoordinator)) {
+        let is_awaited = ctx.grown < self.all
+            && ctx.map.globals.space != hotshard_map::Space::Ample
+            && self.shrinking.due(ctx.now, Duration::from_millis(200));
         let mut untold = || ctx.grown - std::mem::replace(&mut self.all, ctx.grown);
-        if ctx.grown.abs_diff(self.in_steps) >= ctx.map.settings.segment_bytes.into() {
+        if is_awaited || ctx.grown.abs_diff(self.in_steps) >= ctx.map.settings.segment_bytes.into() {
             self.in_steps = ctx.grown;
             tell(ToCoordinator::Grown(untold()));
         }

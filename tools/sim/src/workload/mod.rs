@@ -195,10 +195,13 @@ impl World {
         let (load, settings) = (self.workload.load, self.map().settings);
         let names = keys::choose(&settings, load.keys, load.collision, &mut self.dice);
         self.workload.hot_shard = keys::shard_of(&settings, &names[0]);
-        for (place, name) in names.into_iter().enumerate() {
+        for (place, mut name) in names.into_iter().enumerate() {
+            if load.caps {
+                name.resize(load.most_value_bytes as usize, b'.');
+            }
             self.workload.places.insert(name.clone(), place);
             let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
-                _ if place < load.budgets => Use::Counter,
+                _ if place < load.budgets || load.caps => Use::Counter,
                 true => self.dice.pick(&[Use::Counter, Use::Counter, Use::Profile]),
                 false if load.campaigns && !load.overfull && place % 2 == 0 => Use::Profile,
                 false => Use::Text,

@@ -3,6 +3,7 @@
 use hotshard_format::fields::FieldsBuf;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Condition, Expiry, ExpiryGuard, Write, WriteId};
+use hotshard_node::Job;
 
 use super::{Use, Workload};
 use crate::dice::{Dice, MILLI, Nanos};
@@ -37,6 +38,16 @@ impl Workload {
             2 => Expiry::At(UnixMillis(FIRST_WALL + now / MILLI + dice.spread(1, 3000))),
             _ => Expiry::AfterMillis(dice.spread(1, 3000)),
         }
+    }
+
+    pub fn first_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Job {
+        if !self.load.caps {
+            return self.plain_put(place, dice);
+        }
+        let (id, expiry) = (self.next_id(place), self.expiry(place, now, dice));
+        let count = Write::IncrementOnce { by: 1, id, expiry: Expiry::Never };
+        let end = Write::Expire { expiry, guard: ExpiryGuard::default() };
+        self.write(place, Write::Atomic(vec![count, end]))
     }
 
     pub(super) fn random_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Write {

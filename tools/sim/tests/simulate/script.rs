@@ -61,6 +61,7 @@ pub fn plan(seed: u64) -> Plan {
         scan_every: None,
         overfull: false,
         budgets: 0,
+        caps: false,
     };
     Plan { seed, setup, load, prologue: Vec::new(), scenes: Vec::new(), cuts: Vec::new() }
 }

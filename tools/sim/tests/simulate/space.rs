@@ -202,3 +202,50 @@ fn the_open_segments_of_spends_do_not_fill_a_pool_that_is_nearly_crowded() {
         ..a_rush_of_spends(seed, 60 * SECOND, 15 * SECOND, 500)
     });
 }
+
+/// Caps take from about half of the pool to all that it lets in. Their tombstones are as large as they are.
+fn caps_with_ids(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.nodes, plan.setup.shards) = (3 + seed as usize % 2, 12);
+    (plan.setup.first_buckets, plan.setup.region_bytes) = (8, (48 + seed % 3 * 16) * SEGMENT);
+    plan.setup.id_memory = 15 * SECOND;
+    plan.load = Load {
+        keys: [14, 18, 24][seed as usize / 3 % 3] * (plan.setup.region_bytes / SEGMENT) as usize,
+        caps: true,
+        most_value_bytes: 900,
+        overfull: true,
+        rate: 50,
+        hurried_percent: 0,
+        span: 6 * SECOND,
+        ..plan.load
+    };
+    plan
+}
+
+/// Nothing, or the death of a server, a steward or the leader.
+fn strike(seed: u64, millis: u64) -> Vec<Scene> {
+    let struck = [Who::AnyServer, Who::AnyNode, Who::Leader].get(seed as usize / 2 % 4).copied();
+    Vec::from_iter(struck.map(|who| at(millis, who, &[(0, Who::Subject, crash(3000))])))
+}
+
+/// As in every run, repeats must get their first replies, and at the end deletes and puts must succeed.
+#[test]
+fn writes_go_on_after_caps_with_ids_expire_together() {
+    assert_passes(16, |seed| {
+        let mut plan = caps_with_ids(seed);
+        (plan.load.expiring_percent, plan.load.expire_at) = (100, Some(5 * SECOND));
+        Plan { scenes: strike(seed, 1500), ..plan }
+    });
+}
+
+#[test]
+fn writes_go_on_after_caps_with_ids_are_deleted_together() {
+    assert_passes(16, |seed| {
+        let mut plan = caps_with_ids(seed);
+        (plan.load.write_percent, plan.load.delete_percent) = (100, 100);
+        let rush = Fault::Rush { span: SECOND / 2, gap: 200 * MICRO, batch: 1, write_percent: 100 };
+        plan.scenes = strike(seed, 1000);
+        plan.scenes.push(at(2500, Who::AnyNode, &[(0, Who::Subject, rush)]));
+        plan
+    });
+}

@@ -20,6 +20,7 @@ use hotshard_map::{PING, Reach, SUSPECT};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+use crate::cleaner::Stock;
 use crate::clock::{Awake, Streak, TICK};
 use crate::leases::Leases;
 use crate::state::Kind;
@@ -297,7 +298,7 @@ impl Group {
         &self.successors
     }
 
-    pub fn review(&mut self, state: &State, leases: &Leases, leading: bool, now: Awake) {
+    pub fn review(&mut self, state: &State, stock: &Stock, leases: &Leases, leading: bool, now: Awake) {
         self.follow(state, leading, now);
         if now < self.next_review {
             return;
@@ -313,7 +314,7 @@ impl Group {
         let guests = Vec::from_iter(ids.extract_if(.., |id| self.entries[id].is_guest()));
         let reaches = ids.iter().filter_map(|id| Some((*id, &self.entries[id].reach.as_ref()?.1)));
         self.lateness.review(&Vec::from_iter(reaches), &state.map, now);
-        let places = self.select(&ids, state, now);
+        let places = self.select(&ids, state, stock, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
         ids.retain(|id| !out.contains_key(id) && self.entries[id].is_steward);
         out.extend(guests.into_iter().filter_map(|id| Some((id, self.guest_lacks(id, &ids)?))));
@@ -385,15 +386,19 @@ impl Group {
 
     /// A late server that can be done without, beside those that are `unused`. It is only ever one,
     /// since the pool need not have room for the loss of more.
-    fn late_server(&self, unused: &Servers, state: &State) -> Option<ServerId> {
+    fn late_server(&self, unused: &Servers, state: &State, stock: &Stock) -> Option<ServerId> {
         let can_spare = |late: &ServerId| {
             let without = unused | &Servers::from([*late]);
             let left = state.map.servers.iter().filter(|(id, _)| !without.contains(id));
+            let room = || stock.room_without(&Vec::from_iter(without.iter().copied()), state);
+            // The margin keeps a server from coming and going with every survey.
+            let margin = if self.sets_aside(*late) { 0 } else { state.map.settings.segment_bytes };
             // The first shards wait for every server.
             state.formed()
                 && left.filter(|(_, row)| row.up && !row.draining).count() >= 2
                 && state.last_replicas(*late) == 0
                 && damage(&without, state) == damage(unused, state)
+                && room() >= margin.into()
         };
         let late = self.lateness.late_servers().filter(|id| !unused.contains(id)).filter(can_spare);
         let time = |id| self.lateness.of_server(id).reading.map(|it| it.own);
@@ -441,7 +446,7 @@ impl Group {
     }
 
     /// Applies the rule to the members that are heard, and says for each why it is out, if it is.
-    fn select(&mut self, ids: &[Incarnation], state: &State, now: Awake) -> Vec<Option<Reason>> {
+    fn select(&mut self, ids: &[Incarnation], state: &State, stock: &Stock, now: Awake) -> Vec<Option<Reason>> {
         self.choice.update(self.candidates(ids, state));
         let servers = &state.map.servers;
         self.down = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
@@ -459,7 +464,7 @@ impl Group {
         let worth = Worth::of(&largest, &unused).max(Worth::of(&group, &unused));
         self.standing.service = Some((Reverse(damage(&unused, state)), worth));
         // This has no part in the standing, or a coordinator that has yet to find it out would seem better.
-        self.set_aside = self.late_server(&unused, state);
+        self.set_aside = self.late_server(&unused, state, stock);
         if let Some(late) = self.set_aside {
             unused.insert(late);
             (group, largest) =

@@ -146,6 +146,7 @@ impl From<Globals> for today::Globals {
             twins_begun: 0,
             round: old.round,
             rules: Rules::UpToV0_3,
+            scarce: false,
         }
     }
 }

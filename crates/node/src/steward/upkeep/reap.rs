@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{MapVersion, ShardId};
+use hotshard_format::slot::Slot;
+use hotshard_map::Space;
 
 use super::allowance::Allowance;
 use super::timers::Timers;
@@ -58,6 +60,8 @@ pub struct Reaper {
     rest: Every,
     /// The last change of any shard's row that it has seen.
     shards_changed: MapVersion,
+    /// The pool has refused new keys since it was last ample, so walks also look for forgotten ids.
+    seeks_ids: bool,
 }
 
 impl Reaper {
@@ -97,7 +101,7 @@ impl Reaper {
         // Writes are refused until the walk has ended, if the time that has passed is wrong.
         let least = if ctx.wall.0 > ctx.expiry_from.0 {
             speed
-        } else if self.is_first_walk {
+        } else if self.is_first_walk || ctx.map.globals.space == Space::Crowded {
             spare.unwrap_or(SPEEDS.1).max(LEAST_CHECKS)
         } else {
             LEAST_CHECKS
@@ -109,6 +113,12 @@ impl Reaper {
     fn plan_walk(&mut self, ctx: &Context, shards: &mut Shards, timers: &mut Timers) {
         // A shard that has just come may have keys that expired while nobody served it.
         if std::mem::replace(&mut self.shards_changed, ctx.shards_changed) != ctx.shards_changed {
+            self.rest.reset();
+        }
+        let space = ctx.map.globals.space;
+        let seeks_ids = if space == Space::Tight { self.seeks_ids } else { space != Space::Ample };
+        if !std::mem::replace(&mut self.seeks_ids, seeks_ids) && seeks_ids {
+            shards.for_each(|shard| shard.lacks_timers = true);
             self.rest.reset();
         }
         if self.queue.is_empty() && self.walking.is_none() && self.rest.due(ctx.now, REST) {
@@ -224,7 +234,12 @@ impl Reaper {
     }
 
     fn visit(&mut self, shard: &ShardState, page: u32) {
-        let expiring = shard.index.used_slots(page).filter(|slot| slot.is_expiring());
-        self.found.extend(expiring.map(|slot| (slot.tag(), slot.size())));
+        // A slot proves its key unless the record has ids, but in a former table none does.
+        let seeks_ids = self.seeks_ids && !shard.index.shape().is_former;
+        let may_be_due = |slot: &Slot| {
+            slot.is_expiring() || seeks_ids && slot.proof().is_none() && !slot.is_lost()
+        };
+        let due = shard.index.used_slots(page).filter(may_be_due);
+        self.found.extend(due.map(|slot| (slot.tag(), slot.size())));
     }
 }

@@ -82,11 +82,12 @@ impl Logger<'_> {
         if stream == Stream::Moved {
             return batch;
         }
-        if end.is_some() {
+        // What expiry leaves of a hash must not raise expiry's own pace.
+        if end.is_some() && (answered > 0 || record.is_some_and(|it| it.role != Role::Value)) {
             timers.written.0 += 1;
             timers.written.1 += u64::from(new.size());
         }
-        if answered > 0 || record.is_some_and(|it| it.role == Role::Chunk) {
+        if answered > 0 || record.is_some() {
             let bytes = record.map_or(0, |it| it.length()) + USUAL_UPDATE + USUAL_REPLY * answered;
             ctx.counters.stored_bytes += bytes as u64;
             log.count_written(stream, bytes);

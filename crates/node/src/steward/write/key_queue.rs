@@ -110,6 +110,9 @@ pub struct KeyQueue {
     /// The KiB of the pass that it has, or zero.
     pass: u16,
     upkeep: Upkeep,
+    /// Upkeep has logged the last change. Fields may expire faster than changes are published, so the
+    /// next expiry waits for a write to have its turn.
+    owes_a_turn: bool,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
@@ -131,7 +134,8 @@ impl KeyQueue {
     /// What its next step is for, unless it has no work.
     #[inline]
     pub fn task(&self) -> Option<Task> {
-        if matches!(self.upkeep, Upkeep::Due | Upkeep::RelocationDue) {
+        let gives_way = || self.owes_a_turn && !self.writes.is_empty();
+        if self.upkeep == Upkeep::RelocationDue || self.upkeep == Upkeep::Due && !gives_way() {
             Some(Task::Upkeep)
         } else if self.chores.is_some() {
             Some(Task::Chore)
@@ -157,6 +161,7 @@ impl KeyQueue {
 
     #[inline]
     pub fn remove_write(&mut self, nth: usize) -> Option<Queued> {
+        self.owes_a_turn = false;
         self.writes.remove(nth).inspect(|queued| self.bytes -= bytes(queued))
     }
 
@@ -194,10 +199,14 @@ impl KeyQueue {
             if self.upkeep.relocates() { Upkeep::RelocationEnding } else { Upkeep::Ending };
     }
 
+    pub fn upkeep_has_logged(&mut self) {
+        self.owes_a_turn = true;
+    }
+
     #[inline]
     fn reset(&mut self) {
         assert!(self.task().is_none(), "a key queue ends only when it has no work");
-        (self.stage, self.kept) = (Stage::Ready, None);
+        (self.stage, self.kept, self.owes_a_turn) = (Stage::Ready, None, false);
         // Clearing starts the next writes at the same, warm place.
         self.writes.clear();
         self.writes.shrink_to(8);

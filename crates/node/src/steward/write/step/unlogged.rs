@@ -5,14 +5,14 @@
 
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
-use hotshard_format::time::NotAhead;
+use hotshard_format::time::{NotAhead, UnixMillis};
 use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
 use super::{Known, Pause, WriteStep, terms};
 use crate::channel::pool::Unreadable;
 use crate::context::large_replies::large_bytes;
-use crate::steward::write::apply::State;
+use crate::steward::write::apply::{State, Terms};
 
 impl WriteStep<'_> {
     /// A read passes the writes before it. None of those has been answered, and an origin that needs
@@ -44,8 +44,12 @@ impl WriteStep<'_> {
             let own = records.clone().flatten().find(is_own);
             let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
             let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
-            state.expire(NotAhead(wall.0.min(passed)));
-            if state.expire(wall) {
+            // The read takes effect when it came. By the time that the map has the present, that has passed.
+            let waited = (self.ctx.now - self.queue.writes()[nth].came).as_millis() as u64;
+            let settled = wall.0.min(passed);
+            let then = NotAhead(UnixMillis(wall.0.0.saturating_sub(waited)).max(settled));
+            state.expire(NotAhead(settled));
+            if state.expire(then) {
                 if self.log.passing.proposal_due(self.ctx.now) {
                     self.ctx.proposals.push(Proposal::Passed(wall.0));
                 }
@@ -57,7 +61,7 @@ impl WriteStep<'_> {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);
                 continue;
             }
-            let terms = terms(self.ctx, &queued.key, Until::NEVER);
+            let terms = Terms { wall: then, ..terms(self.ctx, &queued.key, Until::NEVER) };
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };

@@ -1,0 +1,40 @@
+//! Which changes may take room while puts are stopped.
+//!
+//! Freeing room needs room: a live record is logged again before its victim goes, and a slot is emptied by an
+//! entry in the log. Both give back more than they take. A tombstone, or what is left of a hash, may not. So
+//! those stop once room is [scarce](hotshard_map::Globals::scarce), and the record stays as it is, ids and all.
+
+use hotshard_format::slot::Slot;
+use hotshard_map::Space;
+
+use super::{WriteStep, longest_entry};
+
+/// Why a slot is to change.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    Request,
+    Upkeep,
+}
+
+impl WriteStep<'_> {
+    /// Whether the slot may get a record of this `length` in place of its own, or none.
+    pub(super) fn may_change(&mut self, old: Slot, length: Option<usize>, cause: Cause) -> bool {
+        let globals = self.ctx.map.globals;
+        if globals.space.has_room() || self.is_in_victim(old) {
+            return true;
+        }
+        let has_claim = length.is_none_or(|length| match cause {
+            _ if globals.scarce => false,
+            Cause::Request => true,
+            // Puts that wait for the cleaner should not wait for records that free next to nothing too.
+            Cause::Upkeep => globals.space == Space::Full || 2 * length <= old.size() as usize,
+        });
+        // The rest of the open segment is the cleaner's, in case the pool has no other.
+        has_claim && self.log.admits(length.unwrap_or(0) + longest_entry(&self.ctx.map.settings))
+    }
+
+    pub(super) fn is_in_victim(&self, slot: Slot) -> bool {
+        !(slot.is_lost() || slot.is_empty())
+            && self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
+    }
+}
