@@ -16,7 +16,7 @@ use crate::state::survivor;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
 /// every survey.
-const RELIEF: f64 = 0.98;
+pub(super) const RELIEF: f64 = 0.98;
 /// New keys leave room for more ids than there are: so many bytes, which 12,000 spends a second fill,
 /// and this share of the ceiling. In a small pool it is no more than the second share.
 const ID_BYTES: f64 = (32 << 20) as f64;
@@ -146,7 +146,7 @@ impl Cleaner {
     }
 
     /// Converted tables may be three times as large, and come faster than a pool is found to be crowded. So
-    /// a draft that would crowd it is left out, or cut down to the replica that its shard lacks.
+    /// a draft that would crowd it or stop puts is left out, or cut down to the replica that its shard lacks.
     pub fn affordable(&mut self, proposal: Proposal, view: View) -> Option<Proposal> {
         let Proposal::Draft { shard, epoch, buckets } = proposal else { return Some(proposal) };
         let (settings, tables) = (view.map.settings, &view.map.shards.get(shard.index())?.tables);
@@ -165,8 +165,15 @@ impl Cleaner {
         });
         let pending: u64 = self.afforded.values().map(|(_, bytes)| bytes).sum();
         // The old tables keep their room for a while, and room is counted in whole segments.
-        let after = taken + (pending + bytes).div_ceil(settings.segment_bytes.into()) as f64;
-        if limit(view).is_some_and(|limit| after < limit * RELIEF) || tables.replicas.is_empty() {
+        let blocks = (pending + bytes).div_ceil(settings.segment_bytes.into());
+        let fits = limit(view).is_some_and(|limit| taken + (blocks as f64) < limit * RELIEF);
+        // Garbage and the gaps between old tables are not free yet, and each steward needs its next segment.
+        let (supply, needs) = (view.state.supply(), blocks + view.state.crew.stewards);
+        let is_free = supply.free > supply.reserve + needs;
+        if fits && !is_free {
+            self.unafforded = Some((view.awake, needs));
+        }
+        if fits && is_free || tables.replicas.is_empty() {
             self.afforded.insert(shard, (view.awake, bytes));
             return Some(proposal);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use tracing::warn;
 
-use super::crowding::{limit_of, live};
+use super::crowding::{RELIEF, limit_of, live};
 use super::{Cleaner, DENSE, Stock};
 use crate::State;
 use crate::ages::{Aged, OWN_WATCH};
@@ -21,7 +21,7 @@ fn limit_without(lost: &[ServerId], state: &State) -> f64 {
     let (pool, map) = (&state.pool, &state.map);
     let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
     let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
-    for_keys.map_or(for_repair, |limit| limit.min(for_repair))
+    for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
 }
 
 impl Stock {

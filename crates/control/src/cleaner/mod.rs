@@ -54,6 +54,8 @@ const RESURVEY_SHARE: u64 = 32;
 const RESURVEY_AFTER: Duration = Duration::from_secs(30);
 /// Once writes have rested for this long, a later survey would find nothing more.
 const AT_REST: Duration = Duration::from_secs(3);
+/// Repair that has had no room for this long shares with puts what cleaning frees.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
 /// Segments with more than this share live are not worth cleaning for space.
 const DENSE: f64 = 0.9;
 
@@ -110,6 +112,10 @@ pub(crate) struct Cleaner {
     damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
     /// The conversions that were let through and that the map may not show yet, with when, and the size of each.
     afforded: BTreeMap<ShardId, (Awake, u64)>,
+    /// When a conversion was last left out for lack of free segments, and how many it needs above the reserve.
+    unafforded: Option<(Awake, u64)>,
+    /// The count of twins begun, while repair waits for room. It is kept once that has taken too long.
+    repair_waits: Option<Aged<u64>>,
 }
 
 impl Cleaner {
@@ -131,6 +137,8 @@ impl Cleaner {
             ids: Aged { value: 0, since: view.awake },
             damaged: BTreeMap::new(),
             afforded: BTreeMap::new(),
+            unafforded: None,
+            repair_waits: None,
         }
     }
 
@@ -152,10 +160,24 @@ impl Cleaner {
     }
 
     /// The free segments that twins must leave.
-    pub fn repair_floor(&self, view: View) -> u64 {
-        let supply = view.state.supply();
+    pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
+        let (supply, globals) = (view.state.supply(), view.map.globals);
         let marks = Marks::new(supply, self.spare(supply, view), &self.demand, true);
-        lowest(marks, supply, self.planned.spent, view) as u64 + self.owed(view)
+        let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
+        let owed = self.owed(view);
+        // Without garbage to make up for it, what twins take would stop puts for good.
+        let may_share = !self.planned.spent && view.stock.room_without(&[], &view.state) > 0;
+        if !may_share || supply.free > floor + owed || !repair::is_waiting(view, servers) {
+            self.repair_waits = None;
+            return floor + owed;
+        }
+        let begun = Aged { value: globals.twins_begun, since: view.awake };
+        let waits = self.repair_waits.get_or_insert(begun);
+        let is_starved = view.awake - waits.since >= REPAIR_PATIENCE;
+        if !is_starved {
+            waits.follow(globals.twins_begun, view.awake);
+        }
+        owed + if is_starved && globals.space.has_room() { floor.min(supply.kept) } else { floor }
     }
 
     fn recent_findings<'a>(&self, view: View<'a>) -> Option<&'a Findings> {
@@ -209,6 +231,8 @@ impl Cleaner {
         if from != to {
             if to == Space::Full {
                 warn!(
+                    ?supply,
+                    live = crowding::live(view),
                     "the pool is full: puts are refused until keys are deleted or a memory server brings room"
                 );
             }
@@ -321,6 +345,9 @@ impl Cleaner {
         let mut marks =
             Marks::new(left, self.spare(supply, view), &self.demand, is_waiting || must_empty);
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
+        self.unafforded.take_if(|(since, _)| view.awake - *since > STALE);
+        let for_tables = self.unafforded.map(|(_, needs)| (supply.reserve + needs + 1) as f64);
+        marks.low = marks.low.max(for_tables.unwrap_or(0.0));
         let lacks_room = is_waiting && marks.free < marks.low.max(marks.floor + 1.0);
         self.planned.spent &= lacks_room;
         // A segment that nobody can read may turn out to be dead.
@@ -332,7 +359,7 @@ impl Cleaner {
         let able = supply.capacity > 0 && !view.map.members.is_empty();
         let needed = repair || marks.free < marks.low;
         let surveys = self.wants_survey && view.awake - self.planned.at >= FRUITLESS_PAUSE;
-        if !able || !(surveys || needed && self.due(view, totals, repair)) {
+        if !able || !(surveys || needed && self.due(view, totals, repair || for_tables.is_some())) {
             return None;
         }
 
@@ -357,7 +384,7 @@ impl Cleaner {
             selection.pick_for_space(&all, marks, dense, repair);
         }
         let spent = informed && selection.gain < 1.0;
-        marks.floor = lowest(marks, supply, spent, view);
+        marks.floor = self.lowest(marks, supply, spent, view);
         // Emptying a segment that is mostly dead gives room, where its twin would take some.
         let must_go = |it: &&Candidate| {
             it.in_site
@@ -385,7 +412,10 @@ impl Cleaner {
             Duration::MAX
         } else if *gain >= 1.0 {
             Duration::ZERO
-        } else if !fruitless || self.doubts_verdict() {
+        } else if !fruitless
+            || self.doubts_verdict()
+            || self.shortage.as_ref().is_some_and(|it| it.needs_recount)
+        {
             LEAST_PAUSE
         } else if wrote || (repair && view.state.tally.segments_sealed != *sealed) {
             FRUITLESS_PAUSE
@@ -394,13 +424,16 @@ impl Cleaner {
         };
         view.awake - *at >= pause
     }
-}
 
-/// How far repair may take the free space. Once cleaning is `spent` and there is no server to wait for,
-/// second replicas go before puts.
-fn lowest(marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
-    let goes_first = spent && view.map.servers.values().all(usable);
-    if goes_first { (supply.deep + 2).max(supply.last + 1) as f64 } else { marks.floor }
+    /// How far repair may take the free space. Once cleaning is `spent` and there is no server to wait for,
+    /// second replicas go before puts. While keys have ids, they leave each steward room for tombstones.
+    fn lowest(&self, marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
+        if !spent || !view.map.servers.values().all(usable) {
+            return marks.floor;
+        }
+        let for_tombstones = if self.ids_will_go(view) { 2 * view.state.crew.stewards } else { 0 };
+        (supply.last + 1 + for_tombstones).min(supply.reserve).max(supply.deep + 2) as f64
+    }
 }
 
 /// The segments that new stewards are about to open. A round must not count on those.

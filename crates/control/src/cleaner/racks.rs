@@ -11,7 +11,7 @@ use super::crowding::live;
 use super::{Cleaner, DENSE};
 use crate::command::Step;
 use crate::leader::{ServerWatch, View, has_one_domain};
-use crate::repair::needs_repair;
+use crate::repair::{may_return, needs_repair};
 use crate::state::rack_domain;
 
 /// Racks are waived when the live data has this share of their room. It is past the ceiling, where they
@@ -24,7 +24,7 @@ impl Cleaner {
         let overdue = || state.census.count(|_, homes| needs_repair(homes, view, servers)) > 0;
         let has_racks = map.servers.values().any(|row| row.berth.rack.is_some());
         // The limit on growth counts the room of a server that is down.
-        let is_any_down = map.servers.values().any(|row| !row.up);
+        let is_any_down = map.servers.keys().any(|id| !may_return(*id, view, servers));
         (has_racks && (state.racks_are_waived || is_any_down || overdue())).then_some(())?;
         let room = |domain: &dyn Fn(ServerId) -> Domain| {
             state.pool.room_by(domain, map, state.crew) as f64

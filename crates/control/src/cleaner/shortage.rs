@@ -6,7 +6,8 @@
 //!
 //! The findings also take each segment that was open during their round for a full one. In a crowded
 //! pool those can hold all the room that there is, so it is not called full before they are sealed.
-//! Nor is it while the ids that have filled it are about to go.
+//! Nor is it while the ids that have filled it are about to go. No pool is called full on findings that
+//! leave a sealed segment out, or count the records of a shard that has moved twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,8 +29,9 @@ const STEP: f64 = 0.1;
 const LEAST_DENSE: f64 = DENSE / 2.0;
 /// The first and the longest wait before denser segments are tried again.
 const RETRY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
-/// How long stewards get to seal their surplus segments.
+/// How long stewards get to seal their surplus segments, and how much longer while the map still shows some.
 const SEALING: Duration = Duration::from_secs(1);
+const SLOW_SEALING: Duration = Duration::from_secs(10);
 /// Ids age by a count that runs slow, so they stay for up to this many times as long as they must.
 const OVERSTAY: f64 = 1.25;
 
@@ -48,6 +50,8 @@ pub(super) struct Shortage {
     /// Cleaning cannot end it.
     pub hopeless: bool,
     doubt: Option<Doubt>,
+    /// The last findings show too little room, but may have counted too much.
+    pub needs_recount: bool,
     /// Segments with more than this share live are left alone for now.
     pub dense: f64,
     /// The lowest that `dense` has been. The pool stays full while denser segments are tried again.
@@ -66,12 +70,36 @@ fn usable_servers(view: View) -> impl Iterator<Item = ServerId> {
     view.map.servers.iter().filter(|(_, row)| usable(row)).map(|(id, _)| *id)
 }
 
+/// Whether a segment was sealed or a shard has moved since this round began.
+fn is_blurred(round: MapVersion, view: View) -> bool {
+    let mut sealed = view.map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
+    sealed.any(|(id, _)| view.state.sealed_at[id.index()] > round)
+        || view.map.shards.iter().any(|row| row.handed_over > round)
+}
+
+/// Each steward's open segments but for its newest, by their births.
+fn all_but_newest(view: View) -> BTreeMap<Incarnation, Vec<(SegmentId, MapVersion)>> {
+    let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (id, row) in view.map.all_segments() {
+        if let SegmentState::Open(writer) = row.state {
+            all.entry(writer).or_default().push((id, row.born));
+        }
+    }
+    all.retain(|_, open| {
+        open.sort_by_key(|(_, born)| *born);
+        open.pop();
+        !open.is_empty()
+    });
+    all
+}
+
 impl Shortage {
     pub fn new(supply: Supply, view: View) -> Self {
         Self {
             since: view.awake,
             hopeless: false,
             doubt: None,
+            needs_recount: false,
             dense: densest(view),
             learnt: densest(view),
             retry: (view.awake, RETRY.0),
@@ -122,8 +150,10 @@ impl Shortage {
             let is_open = gain >= 1.0 && !self.hopeless;
             let room = if is_open { view.state.crew.stewards as f64 / 2.0 } else { 0.0 };
             let falls_short = supply.soon_free as f64 + gain + room < supply.reserve as f64 + 1.0;
-            self.hopeless =
-                falls_short && (self.hopeless || self.confirm(supply, ids_will_go, view));
+            self.needs_recount = falls_short && !self.hopeless && is_blurred(round, view);
+            self.hopeless = falls_short
+                && !self.needs_recount
+                && (self.hopeless || self.confirm(supply, ids_will_go, view));
         }
         if self.dense < densest(view) && view.awake >= self.retry.0 {
             (self.dense, self.retry.1) = (densest(view), (self.retry.1 * 2).min(RETRY.1));
@@ -136,6 +166,11 @@ impl Shortage {
             _ if !is_crowded_but_fits(supply, ids_will_go, view) => None,
             None => Some(Doubt::SealingUntil(view.awake + SEALING)),
             Some(Doubt::SealingUntil(end)) if view.awake < end || ids_will_go => self.doubt,
+            Some(Doubt::SealingUntil(end))
+                if view.awake < end + SLOW_SEALING && !all_but_newest(view).is_empty() =>
+            {
+                self.doubt
+            }
             Some(Doubt::SealingUntil(_)) => {
                 self.began = view.map.version;
                 Some(Doubt::Settling)
@@ -166,20 +201,7 @@ impl Cleaner {
 
     /// The open segments that stewards should close to settle a doubt: all but the newest of each.
     pub fn surplus(&self, view: View) -> BTreeMap<Incarnation, Vec<(SegmentId, MapVersion)>> {
-        let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        if !self.doubts_verdict() || view.map.packed.is_none() {
-            return all;
-        }
-        for (id, row) in view.map.all_segments() {
-            if let SegmentState::Open(writer) = row.state {
-                all.entry(writer).or_default().push((id, row.born));
-            }
-        }
-        all.retain(|_, open| {
-            open.sort_by_key(|(_, born)| *born);
-            open.pop();
-            !open.is_empty()
-        });
-        all
+        let is_wanted = self.doubts_verdict() && view.map.packed.is_some();
+        if is_wanted { all_but_newest(view) } else { BTreeMap::new() }
     }
 }

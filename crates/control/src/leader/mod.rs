@@ -243,7 +243,7 @@ impl Leader {
             steps.extend(self.go_on_in_last_rack(view));
             steps.extend(view.second.end(view, &self.reports));
             self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
-            let least = self.cleaner.repair_floor(view);
+            let least = self.cleaner.repair_floor(view, &self.servers);
             self.repairer.decide(view, &self.reports, &self.servers, least, steps);
             self.spreader.decide(view, &self.servers, steps);
         } else if self.has_gathered(view)

@@ -43,3 +43,21 @@ fn late_seals_do_not_make_a_crowded_pool_full() {
         });
     }
 }
+
+/// Few keys are overwritten, so all garbage lies in the segments that are yet to be sealed.
+#[test]
+fn seals_that_take_seconds_do_not_make_a_crowded_pool_full() {
+    for seed in 1..=4 {
+        let shape = Shape { nodes: 3, segments_per_server: 32, seed, ..Shape::default() };
+        let mut cluster = filled(&shape, 44);
+        cluster.within(ms(5000), |c| c.map().globals.space == Space::Crowded);
+        let records = &mut cluster.world.records;
+        (records.cold, records.put_rate) = (records.homes.len() - 64, 10_000.0);
+        for nth in 0..60 {
+            cluster.world.records.seals_wait = nth % 30 < 25;
+            cluster.run(ms(100));
+        }
+        let records = &cluster.world.records;
+        assert!(records.held > 0 && records.refused == 0, "{} were refused", records.refused);
+    }
+}

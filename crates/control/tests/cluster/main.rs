@@ -14,5 +14,6 @@ mod racks;
 mod readiness;
 mod relapses;
 mod repair;
+mod room;
 mod shrinking;
 mod stranded;

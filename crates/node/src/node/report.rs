@@ -65,7 +65,8 @@ impl Told {
             && ctx.map.globals.space != hotshard_map::Space::Ample
             && self.shrinking.due(ctx.now, Duration::from_millis(200));
         let mut untold = || ctx.grown - std::mem::replace(&mut self.all, ctx.grown);
-        if is_awaited || ctx.grown.abs_diff(self.in_steps) >= ctx.map.settings.segment_bytes.into() {
+        if is_awaited || ctx.grown.abs_diff(self.in_steps) >= ctx.map.settings.segment_bytes.into()
+        {
             self.in_steps = ctx.grown;
             tell(ToCoordinator::Grown(untold()));
         }

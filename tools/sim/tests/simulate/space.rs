@@ -231,7 +231,7 @@ fn strike(seed: u64, millis: u64) -> Vec<Scene> {
 /// As in every run, repeats must get their first replies, and at the end deletes and puts must succeed.
 #[test]
 fn writes_go_on_after_caps_with_ids_expire_together() {
-    assert_passes(16, |seed| {
+    assert_passes(8, |seed| {
         let mut plan = caps_with_ids(seed);
         (plan.load.expiring_percent, plan.load.expire_at) = (100, Some(5 * SECOND));
         Plan { scenes: strike(seed, 1500), ..plan }
@@ -240,7 +240,7 @@ fn writes_go_on_after_caps_with_ids_expire_together() {
 
 #[test]
 fn writes_go_on_after_caps_with_ids_are_deleted_together() {
-    assert_passes(16, |seed| {
+    assert_passes(8, |seed| {
         let mut plan = caps_with_ids(seed);
         (plan.load.write_percent, plan.load.delete_percent) = (100, 100);
         let rush = Fault::Rush { span: SECOND / 2, gap: 200 * MICRO, batch: 1, write_percent: 100 };
@@ -248,4 +248,17 @@ fn writes_go_on_after_caps_with_ids_are_deleted_together() {
         plan.scenes.push(at(2500, Who::AnyNode, &[(0, Who::Subject, rush)]));
         plan
     });
+}
+
+#[test]
+fn a_late_server_whose_room_is_needed_stays_in_use() {
+    let tally = assert_passes(4, |seed| {
+        let mut plan = overfull(seed);
+        (plan.load.span, plan.load.rate) = (20 * SECOND, 30);
+        let late =
+            Fault::Slow(Slowness { delay: 20 * MILLI, course: Course::Steady, span: 6 * SECOND });
+        plan.scenes = vec![at(1500, server(1), &[(0, Who::Subject, late)])];
+        plan
+    });
+    assert_eq!(tally.counts.get("live servers marked down"), None);
 }

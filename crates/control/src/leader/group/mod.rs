@@ -298,7 +298,14 @@ impl Group {
         &self.successors
     }
 
-    pub fn review(&mut self, state: &State, stock: &Stock, leases: &Leases, leading: bool, now: Awake) {
+    pub fn review(
+        &mut self,
+        state: &State,
+        stock: &Stock,
+        leases: &Leases,
+        leading: bool,
+        now: Awake,
+    ) {
         self.follow(state, leading, now);
         if now < self.next_review {
             return;
@@ -446,7 +453,13 @@ impl Group {
     }
 
     /// Applies the rule to the members that are heard, and says for each why it is out, if it is.
-    fn select(&mut self, ids: &[Incarnation], state: &State, stock: &Stock, now: Awake) -> Vec<Option<Reason>> {
+    fn select(
+        &mut self,
+        ids: &[Incarnation],
+        state: &State,
+        stock: &Stock,
+        now: Awake,
+    ) -> Vec<Option<Reason>> {
         self.choice.update(self.candidates(ids, state));
         let servers = &state.map.servers;
         self.down = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();

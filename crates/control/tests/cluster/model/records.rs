@@ -15,6 +15,8 @@ pub struct Records {
     pub put_rate: f64,
     /// Keys that were never written come first.
     pub loading: bool,
+    /// So many of the first keys are not written any more.
+    pub cold: usize,
 
     /// How many records fewer fit in a segment than their size suggests.
     pub waste: u32,

@@ -23,6 +23,8 @@ const PART: usize = 4;
 const REST: (Duration, u32) = (Duration::from_millis(25), 3);
 /// The longest rest, and the longest that a check counts as under way. It may wait for a server that is away.
 const LONGEST: Duration = Duration::from_secs(1);
+/// Expiry counts as rewriting for this long after it has stored most of what it read again.
+const REWRITING: Duration = Duration::from_millis(100);
 
 struct Check {
     of: Fingerprint,
@@ -40,11 +42,19 @@ pub struct Allowance {
     /// expired ones would pile up.
     written: Rate,
     keeping_up: Pace,
+    /// The bytes of the checks that began since the last review.
+    begun: u64,
+    /// Until when it has only the least. What is stored again goes to two servers, and a hash may be due again at
+    /// once, so more would keep the links full for as long as fields expire.
+    rewrites_until: Moment,
 }
 
 impl Allowance {
-    /// Takes in the bytes `written` since the last call, and forgets all checks that have ended.
-    pub fn review(&mut self, now: Moment, queues: &KeyQueues, written: u64) {
+    /// Takes in the bytes `written` by clients and `rewritten` by expiry since the last call, and forgets all checks that have ended.
+    pub fn review(&mut self, now: Moment, queues: &KeyQueues, written: u64, rewritten: u64) {
+        if 2 * rewritten > std::mem::take(&mut self.begun) {
+            self.rewrites_until = now + REWRITING;
+        }
         self.written.count(written, now);
         let mut under_way = std::mem::take(&mut self.under_way);
         under_way.retain(|check| !self.ends(check, now, queues));
@@ -77,9 +87,11 @@ impl Allowance {
     pub fn admits(&mut self, ctx: &Context, of: Fingerprint, bytes: u32) -> bool {
         let has_room = self.bytes < LEAST
             || self.bytes + (bytes as usize) <= ctx.pool.bulk_window() / PART
+                && self.rewrites_until <= ctx.now
                 && !ctx.pool.is_congested(ctx.now);
         if has_room && self.rests_until <= ctx.now {
             self.bytes += bytes as usize;
+            self.begun += u64::from(bytes);
             self.under_way.push_back(Check { of, bytes, began: ctx.now });
             return true;
         }

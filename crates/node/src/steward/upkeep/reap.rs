@@ -75,7 +75,7 @@ impl Reaper {
     ) {
         if self.tick.due(ctx.now, TICK) {
             let (records, bytes) = std::mem::take(&mut timers.written);
-            self.allowance.review(ctx.now, queues, bytes);
+            self.allowance.review(ctx.now, queues, bytes, std::mem::take(&mut timers.rewritten));
             self.set_speeds(ctx, records, spare);
             self.plan_walk(ctx, shards, timers);
         }

@@ -63,6 +63,8 @@ pub struct Timers {
     queues: [Queue; 2],
     /// How many records with an expiry time were written since this was last taken, and their bytes.
     pub written: (u64, u64),
+    /// The bytes of hashes that expiry has stored again since this was last taken.
+    pub rewritten: u64,
 }
 
 impl Timers {

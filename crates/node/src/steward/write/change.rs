@@ -83,7 +83,9 @@ impl Logger<'_> {
             return batch;
         }
         // What expiry leaves of a hash must not raise expiry's own pace.
-        if end.is_some() && (answered > 0 || record.is_some_and(|it| it.role != Role::Value)) {
+        if answered == 0 && record.is_some_and(|it| it.role == Role::Value) {
+            timers.rewritten += u64::from(new.size());
+        } else if end.is_some() {
             timers.written.0 += 1;
             timers.written.1 += u64::from(new.size());
         }

@@ -162,6 +162,9 @@ impl Steward {
         let due = Poisson::new(world.records.put_rate * STEP.as_secs_f64());
         for _ in 0..due.map_or(0, |due| due.sample(&mut world.random) as u64) {
             let Some(key) = self.next_key(map, world) else { continue };
+            if key < world.records.cold {
+                continue;
+            }
             self.counters.writes += 1;
             match map.globals.space {
                 // New keys go on too, as if the word were late, so that a pool can fill.

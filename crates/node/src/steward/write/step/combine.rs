@@ -10,6 +10,7 @@ use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 use smallvec::SmallVec;
 
+use super::room::Cause;
 use super::{Known, Pause, WriteStep, is_nameless, longest_entry, terms};
 use crate::channel::pool::Unreadable;
 use crate::clocks::cutoff::Dates;
@@ -29,6 +30,8 @@ struct Group<'a> {
     state: State<'a>,
     gate: Gate<'a>,
     has_place: bool,
+    /// The pool has the room for a tombstone.
+    may_leave_record: bool,
     /// The key's record may be one whose replicas are both gone.
     lost: bool,
     /// Nothing shows whether such a record's slot is the key's, so not even a put has a slot to go to.
@@ -53,7 +56,7 @@ impl WriteStep<'_> {
         let (settings, ample) = (&self.ctx.map.settings, self.ctx.map.globals.space.has_room());
         let longest = longest_entry(settings);
         let value = if ample { (stored.max(written) + grown).min(longest) } else { stored };
-        // In a shortage nothing is stored, but deletes must leave the cleaner room to move records to.
+        // In a shortage no record grows, and deletes must leave the cleaner room to move records to.
         let record =
             if ample { value + ids::most_bytes(settings, stored, new_ids) } else { longest };
         let longest_reply =
@@ -97,7 +100,15 @@ impl WriteStep<'_> {
             }
         };
         state.take_notes(self.ctx, &key);
-        self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
+        let (old, expired) = (place.map_or(Slot::UNUSED, |it| it.1), state.expire(self.ctx.wall));
+        let may_leave_record = self.has_claim(old, 0, Cause::Request);
+        if expired && !may_leave_record && state.record(&key).is_some() {
+            let is_delete = matches!(self.queue.writes()[0].write, Write::Delete { .. });
+            if !is_delete || !state.ids.as_bytes().is_empty() {
+                return self.read_unlogged(all);
+            }
+        }
+        self.ctx.counters.expirations += u64::from(expired);
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let lacks_slot =
             lost && place.is_none_or(|it| it.1.is_empty()) && all.clone().any(is_nameless);
@@ -113,7 +124,8 @@ impl WriteStep<'_> {
         let (gate, changed) =
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed;
-        let mut group = Group { key: &key, state, gate, has_place, lost, lacks_slot };
+        let mut group =
+            Group { key: &key, state, gate, may_leave_record, has_place, lost, lacks_slot };
         let queued = self.queue.writes().len();
         let (replies, dates) = self.apply_queued(&mut group);
         let Group { mut state, gate, .. } = group;
@@ -177,8 +189,14 @@ impl WriteStep<'_> {
         let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
         replies.reserve(self.queue.writes().len().min(self.most_replies() / MOST_REPLY));
         let (key, may_store) = (group.key, space.has_room() && group.has_place);
+        let waits = |write: &Write| !may_store && space != Space::Full && write.stores();
+        // A repeat needs no room. The gate finds those whose ids lie in chunks.
+        let has_ids =
+            !(group.state.ids.as_bytes().is_empty() || group.state.ids.chunks().are_lost());
+        let may_repeat = |step: &Write| has_ids && (step.id().is_some() || !step.stores());
         let may_begin = |next: &&Queued| {
-            &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
+            &next.key[..] == key
+                && (!waits(&next.write) || next.write.steps().iter().all(may_repeat))
         };
         // The first write pays for reading the value, which those after it share. So they have a
         // budget of their own, or else a value that takes a whole turn would take one for each write.
@@ -195,12 +213,16 @@ impl WriteStep<'_> {
                 group.gate.look_ahead(self.ctx, later.map(|queued| &queued.write), self.ids);
                 break;
             }
+            if waits(&next.write) && group.state.would_store(&next.write) {
+                break;
+            }
             let is_first = self.queue.writes().len() == queued;
             let queued = self.queue.pop_write().expect("it was there a moment ago");
             let result = match passage {
                 Passage::Refuse(error) => Err(error),
                 _ if !self.has_room_for_reply(&queued, &group.state, bytes) => Err(Error::TryAgain),
-                _ => self.apply(group, queued.write),
+                _ if group.may_leave_record => self.apply(group, queued.write),
+                _ => self.apply_unless_it_leaves_a_record(group, queued.write),
             };
             let work = std::mem::take(&mut group.state.work) + queued.length + large_bytes(&result);
             self.ctx.turn.pay(work);
@@ -263,6 +285,20 @@ impl WriteStep<'_> {
                 _ => state.apply(write, terms),
             }
         })
+    }
+
+    fn apply_unless_it_leaves_a_record(
+        &self,
+        group: &mut Group<'_>,
+        write: Write,
+    ) -> Result<Outcome, Error> {
+        let before = group.state.clone();
+        let result = self.apply(group, write);
+        if before.changed || !group.state.changed || group.state.record(group.key).is_none() {
+            return result;
+        }
+        group.state = before;
+        Err(Error::TryAgain)
     }
 
     fn count(&mut self, state: &State<'_>, requests: usize) {

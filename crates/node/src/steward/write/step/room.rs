@@ -19,18 +19,24 @@ pub(super) enum Cause {
 impl WriteStep<'_> {
     /// Whether the slot may get a record of this `length` in place of its own, or none.
     pub(super) fn may_change(&mut self, old: Slot, length: Option<usize>, cause: Cause) -> bool {
-        let globals = self.ctx.map.globals;
-        if globals.space.has_room() || self.is_in_victim(old) {
-            return true;
-        }
-        let has_claim = length.is_none_or(|length| match cause {
+        // The rest of the open segment is the cleaner's, in case the pool has no other.
+        let bytes = length.unwrap_or(0) + longest_entry(&self.ctx.map.settings);
+        self.ctx.map.globals.space.has_room()
+            || self.is_in_victim(old)
+            || length.is_none_or(|it| self.has_claim(old, it, cause)) && self.log.admits(bytes)
+    }
+
+    /// Whether the free segments may be spent on such a record.
+    #[inline]
+    pub(super) fn has_claim(&self, old: Slot, length: usize, cause: Cause) -> bool {
+        let globals = &self.ctx.map.globals;
+        let is_allowed = match cause {
             _ if globals.scarce => false,
             Cause::Request => true,
             // Puts that wait for the cleaner should not wait for records that free next to nothing too.
-            Cause::Upkeep => globals.space == Space::Full || 2 * length <= old.size() as usize,
-        });
-        // The rest of the open segment is the cleaner's, in case the pool has no other.
-        has_claim && self.log.admits(length.unwrap_or(0) + longest_entry(&self.ctx.map.settings))
+            Cause::Upkeep => globals.space != Space::Tight || 2 * length <= old.size() as usize,
+        };
+        is_allowed || self.is_in_victim(old)
     }
 
     pub(super) fn is_in_victim(&self, slot: Slot) -> bool {

@@ -7,7 +7,8 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
-use super::{Known, Pause, WriteStep, is_nameless, longest_entry};
+use super::room::Cause;
+use super::{Known, Pause, WriteStep, is_nameless};
 use crate::channel::pool::Unreadable;
 use crate::steward::log::changes::Change;
 use crate::steward::owned_record::OwnedRecord;
@@ -39,25 +40,21 @@ impl WriteStep<'_> {
 
     /// Whether a record is written again only to be rid of its ids.
     fn sheds_ids(&self) -> bool {
-        self.ctx.map.globals.space == Space::Crowded
+        self.ctx.map.globals.space != Space::Ample
+    }
+
+    /// When a value's record is to shed its ids.
+    fn end_of_ids(&mut self, record: Record<'_>) -> Option<End> {
+        let has_ids = record.role == Role::Value && !record.ids.is_empty();
+        let ids = (has_ids && self.sheds_ids()).then(|| Recent::of(self.ctx, record))?;
+        self.ids.meet(ids.newest_until());
+        Some(End::Ids(ids.newest_until())).filter(|end| !end.left(self.ctx).is_zero())
     }
 
     fn has_only_old_ids(&self, record: Record<'_>) -> bool {
         record.role == Role::Value
             && !record.ids.is_empty()
             && Recent::new(record.ids, forgetting_time(self.ctx)).as_bytes().is_empty()
-    }
-
-    /// In a shortage, what is left of a hash must leave the cleaner room to move records to.
-    fn may_store_again(&mut self, slot: Slot) -> bool {
-        self.ctx.map.globals.space.has_room()
-            || self.is_in_victim(slot)
-            || self.log.admits(slot.size() as usize + longest_entry(&self.ctx.map.settings))
-    }
-
-    fn is_in_victim(&self, slot: Slot) -> bool {
-        !slot.is_lost()
-            && self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
     }
 
     /// Whether it is a lost slot that is to be deleted. Many key queues see one, and only its own tag's may.
@@ -93,7 +90,7 @@ impl WriteStep<'_> {
             let expired = end.is_some_and(|end| end.left(self.ctx).is_zero());
             let sheds = self.sheds_ids() && record.is_some_and(|it| self.has_only_old_ids(it));
             if !expired && !sheds && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
-                if let Some(at) = end {
+                for at in end.into_iter().chain(record.and_then(|it| self.end_of_ids(it))) {
                     self.timers.set(at, self.id.of, slot.size(), self.ctx.config.memory_budget);
                 }
                 continue;
@@ -112,7 +109,8 @@ impl WriteStep<'_> {
             self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
             state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
-            if expired && state.value_length() > 0 && !self.may_store_again(slot) {
+            let length = state.record(record.key).map(|left| left.length());
+            if !self.may_change(slot, length, Cause::Upkeep) {
                 self.shard.lacks_timers = true;
                 continue;
             }
@@ -130,6 +128,7 @@ impl WriteStep<'_> {
                 if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
             noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
             self.log(position, slot, left, change, unasked());
+            self.queue.upkeep_has_logged();
             if is_alone {
                 self.queue.end_upkeep_when_published();
             }
