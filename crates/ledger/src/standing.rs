@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hotshard_format::ids::MapVersion;
-use hotshard_format::time::{Moment, REMEMBER_IDS_FOR, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{Moment, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis, plus_drift};
 use hotshard_link::clock;
 use hotshard_map::Map;
 use hotshard_node::{Beginning, Hole};
@@ -37,6 +37,8 @@ pub struct Standing {
     pub lacks_ids_until: u64,
     /// The blocks before this one are of format 1.
     pub inherited: u64,
+    /// It has all changes that were acknowledged by this time. Only the metrics go by it.
+    pub complete: UnixMillis,
 }
 
 impl Standing {
@@ -70,12 +72,12 @@ impl Standing {
         self.has_lapsed && !scanned.has_reached(self.whole_since)
     }
 
-    /// `is_awaited` says that the ledger's keys wait for a restore.
+    /// `is_awaited` says that the cluster has never had the ledger's values, and waits for them.
     pub fn begin(&mut self, (how, since): (Beginning, Stamp), scanned: Stamp, is_awaited: bool) {
         let is_new_cluster = since.cluster != self.whole_since.cluster;
         self.has_lapsed = match how {
             _ if is_new_cluster && is_awaited => self.has_lapsed(scanned),
-            Beginning::After(Hole::Fresh) => self.has_lapsed(scanned),
+            Beginning::After(Hole::Possible | Hole::Fresh) => self.has_lapsed(scanned),
             Beginning::First => false,
             Beginning::Late | Beginning::After(Hole::Aged) => true,
         };
@@ -95,7 +97,12 @@ impl Standing {
         if left.is_some() || follows_gap {
             self.ids_until = self.ids_until.max(self.clock + self.span);
         }
-        Kept { since: self.whole_since.version, clock: self.clock, ids_until: self.ids_until }
+        Kept {
+            since: self.whole_since.version,
+            clock: self.clock,
+            ids_until: self.ids_until,
+            is_unbroken: false,
+        }
     }
 
     /// The values have changes whose blocks are gone.

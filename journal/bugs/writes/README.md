@@ -9,6 +9,7 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [hidden-limits-of-transactions](hidden-limits-of-transactions.md) | 2027-01-07 | Transactions within the stated limits were refused. |
 | [ids-refused-after-a-move](ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds. |
 | [put-believed-a-records-flags](put-believed-a-records-flags.md) | 2027-01-07 | A put believed a record's flags, and dropped its ids. |
+| [put-gets-a-second-slot](put-gets-a-second-slot.md) | 2027-01-09 | A mend of a damaged record undid an acknowledged put. |
 | [repeat-after-loss](repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
 | [repeat-in-a-full-pool](repeat-in-a-full-pool.md) | 2027-01-07 | In a full pool, a repeated spend inside a transaction got `OOM`. |
 | [spend-during-accept-loss](spend-during-accept-loss.md) | 2027-01-07 | A spend during `accept-loss` let lost ids be charged again. |

@@ -112,3 +112,19 @@ fn a_backlog_is_taken_in_few_deliveries() {
     .counts;
     assert!(counts["bytes fed"] > 2 * (12 << 20) && counts["deliveries"] < 2 * 100, "{counts:#?}");
 }
+
+#[test]
+fn what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers() {
+    assert_passes(3, |seed| {
+        let mut plan = away_while_cleaning(seed);
+        (plan.setup.ledger, plan.setup.region_bytes) =
+            (Some(("k19", Gaps::Forbidden)), 500 * SEGMENT);
+        plan.load.span = 12_000 * MILLI;
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(11_900))])];
+        for (nth, time) in [(seed, 7000), (seed + 1, 10_500)] {
+            let lost = server(nth as usize % 3);
+            plan.scenes.push(at(time, lost, &[(0, lost, crash(100))]));
+        }
+        plan
+    });
+}

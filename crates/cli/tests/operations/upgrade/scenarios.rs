@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use hotshard_cluster::{Role, Signal};
-use hotshard_format::POOL_FORMAT;
+use hotshard_format::former::FIRST_WITH_CHECKS;
 use redis::Commands;
 use serde_json::Value;
 
@@ -117,7 +117,8 @@ pub fn a_running_pool_with_a_server_away_comes_through(release: Release) {
 pub fn a_stale_table_undoes_nothing(release: Release) {
     let mut local = release.cluster_with("pooled", |spec| {
         // The third server is too small for a table that would take the stale one's place.
-        (spec.shards, spec.expected_keys, spec.memory) = (1, Some(5_000_000), 256 << 20);
+        let keys = 5_000_000 / if release.pool_format() < FIRST_WITH_CHECKS { 1 } else { 3 };
+        (spec.shards, spec.expected_keys, spec.memory) = (1, Some(keys), 256 << 20);
         spec.setup(Role::MemoryServer, 2).flags.push("--memory=96MiB".into());
     });
     let mut stored = Stored::fill(&local, release);
@@ -192,7 +193,7 @@ pub fn kills_in_the_middle_of_the_upgrade_lose_nothing(release: Release) {
         kill(&mut local, processes.clone());
         restart(&mut local, processes);
     }
-    let has_work = release.pool_format() < POOL_FORMAT;
+    let has_work = release.pool_format() < FIRST_WITH_CHECKS;
     assert_eq!(left_at_kills[0] > 0, has_work, "shards left at each kill: {left_at_kills:?}");
     local.wait_serving();
     traffic.stop(&mut stored);
@@ -301,7 +302,7 @@ pub fn the_old_release_refuses_upgraded_folders_and_harms_none(release: Release)
     // All are stopped, so that no coordinator could refill another's harmed folder.
     kill(&mut local, coordinators());
     for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.5");
+        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.6");
     }
     restart(&mut local, coordinators());
     local.wait_serving();

@@ -159,13 +159,21 @@ impl Segments {
                         && open.replicas.iter().all(|replica| usable(replica.server))
                 });
                 let rank = |open: &Open| {
-                    (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
+                    // A ledger that is away holds all of a segment that has a page.
+                    let is_for_feed = open.stream == Some(Stream::Feed);
+                    (
+                        open.stream != Some(stream),
+                        open.stream.is_some(),
+                        open.is_for_missed(),
+                        is_for_feed,
+                    )
                 };
                 fit.min_by_key(|(_, open)| rank(open)).map(|(at, _)| at)
             };
             let at = first(&|server| ctx.pool.is_prompt(server))
                 .or_else(|| first(&|server| ctx.pool.is_healthy(server)))
                 .or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
+            let takes_over = stream == Stream::Feed && self.of_feed() < most_of_feed(&ctx.map);
             let open = &mut self.open[at];
             let address = open.next;
             if length as usize <= open.room(ctx) {
@@ -175,7 +183,7 @@ impl Segments {
                     self.stale |= !open.is_for_missed();
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
                 }
-                open.stream.get_or_insert(stream);
+                open.stream = open.stream.filter(|_| !takes_over).or(Some(stream));
                 self.stale |= self.packed.is_some() || open.room(ctx) <= notice;
                 self.appending.count(length.into(), ctx.now);
                 return Some((address, open.replicas.clone()));
@@ -184,6 +192,10 @@ impl Segments {
             (open.closed, self.stale) = (true, true);
             self.filled.push_back(ctx.now);
         }
+    }
+
+    fn of_feed(&self) -> usize {
+        self.open.iter().filter(|it| it.stream == Some(Stream::Feed) && it.takes_appends()).count()
     }
 
     /// A segment with no more room than this will soon be full.
@@ -239,6 +251,14 @@ impl Segments {
     pub fn most_room(&self, ctx: &Context) -> usize {
         let taking = self.open.iter().filter(|open| open.takes_appends());
         taking.map(|open| open.room(ctx)).max().unwrap_or(0)
+    }
+
+    /// The same, among those whose servers are both healthy.
+    pub fn healthy_room(&self, ctx: &Context) -> usize {
+        let is_fit = |open: &&Open| {
+            open.takes_appends() && open.replicas.iter().all(|it| ctx.pool.is_healthy(it.server))
+        };
+        self.open.iter().filter(is_fit).map(|open| open.room(ctx)).max().unwrap_or(0)
     }
 
     /// Notes that a batch of this length waits for room.
@@ -297,7 +317,7 @@ impl Segments {
 
     fn prepare_new(&mut self, ctx: &mut Context) {
         let taking = || self.open.iter().filter(|it| it.takes_appends());
-        let streams = LEAST_SPARES + usize::from(!ctx.map.feed.ledgers.is_empty());
+        let streams = LEAST_SPARES + self.of_feed().max(1).min(most_of_feed(&ctx.map));
         let has_spare = taking().count() >= streams || taking().any(|it| it.next.offset == 0);
         let open = self.open.iter_mut().filter(|open| !open.closed);
         let new = open.filter_map(|it| Some((it.next, &it.replicas, it.first_footers.as_mut()?)));
@@ -326,7 +346,7 @@ impl Segments {
         let extra = self.filled.len().min(most_extra);
         // In a packed pool, the room of the other spares is what lets writes go on.
         let is_lean = ctx.map.packed.is_some();
-        let for_feed = usize::from(!ctx.map.feed.ledgers.is_empty());
+        let for_feed = self.of_feed().max(1).min(most_of_feed(&ctx.map));
         let wanted =
             if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
         // So the next is asked for before the one is full.
@@ -392,6 +412,17 @@ impl Steward {
     }
 }
 
+/// How many open segments the feed keeps for itself. While a ledger is away, each that it strays into is retained,
+/// so it needs enough to avoid any one server.
+fn most_of_feed(map: &Map) -> usize {
+    let needs = map
+        .feed
+        .ledgers
+        .values()
+        .map(|it| if map.members.contains_key(&it.node) { 1 } else { LEAST_SPARES });
+    needs.max().unwrap_or(0)
+}
+
 /// Whether a replica on this server counts as one of the two.
 pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
     ctx.map.servers.get(&server).is_some_and(hotshard_map::Server::is_usable)
@@ -400,4 +431,40 @@ pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
 /// The bytes that the pool holds, with two replicas of each.
 pub fn capacity(map: &Map) -> u64 {
     map.servers.values().map(|server| server.region_bytes).sum::<u64>() / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{Incarnation, LedgerId};
+    use hotshard_map::{Change, Ledger, Segment};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn no_other_stream_fills_the_segment_that_an_absent_ledger_holds() {
+        let (mut ctx, mut segments) = (Context::new(Config::for_tests()), Segments::default());
+        ctx.map.settings.segment_bytes = 1 << 20;
+        let (prefixes, since, has_past, stored) = Default::default();
+        ctx.map.feed.ledgers.insert(
+            LedgerId(1),
+            Ledger { prefixes, node: Incarnation(9), since, has_past, stored },
+        );
+        for id in [0, 1].map(SegmentId) {
+            let row = Segment {
+                born: MapVersion(0),
+                replicas: Extents::default(),
+                state: SegmentState::Open(ctx.me),
+            };
+            ctx.map.change(Change::Segment(id, Some(row)));
+            segments.follow(&ctx, id);
+        }
+        segments.open.iter_mut().for_each(|open| open.first_footers = None);
+        let mut place =
+            |stream| segments.place(&ctx, (BatchNumber(0), stream), 64, false).unwrap().0.segment;
+        let others = [Stream::New, Stream::Hot, Stream::Moved];
+        let (before, of_feed) = (others.map(&mut place), place(Stream::Feed));
+        assert!(before.contains(&of_feed) && !others.map(&mut place).contains(&of_feed));
+        assert_eq!(place(Stream::Feed), of_feed);
+    }
 }

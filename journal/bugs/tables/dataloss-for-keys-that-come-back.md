@@ -1,0 +1,40 @@
+# Keys answered `DATALOSS` while a paused node still had their index
+
+Date: 2027-01-09
+
+An independent test of unsteady tests found it.
+
+## How it showed
+
+After two servers were lost, a steward was paused for 1.5 s. Of 238 readable keys, 69 answered `DATALOSS`, and then had their values again. An `accept-loss` in between would have discarded them.
+
+## The cause
+
+The heir saw lost tables and no bequest, since the evicted node offers its index only once it has joined again. The cleaner allowed 5 s for that, and nothing else allowed any.
+
+## The fix
+
+Giving lookups the same 5 s would only have moved the bug to longer pauses. So the map now marks the index of an evicted owner or giver as *stranded* if no table can be loaded (`control/src/state/bequests.rs`).
+Its keys answer `TRYAGAIN`, its records are kept, `status` names the node, and `accept-loss` waits. The mark ends on any of these:
+
+| Event | Who says so |
+|---|---|
+| The node is back, and offers the index or has none. | That node |
+| The heir has a whole index, or a table can be loaded again. | The heir, or the map |
+| The node closed its link and opened no other, or another process has its address. | The leader, by its roll (`control/src/roll.rs`) |
+| `accept-loss --give-up-down-servers` | An operator |
+
+No heir changes such a shard meanwhile. So the index now also outlasts the death of an heir, where a second change of epoch used to void it.
+
+## The tests
+
+- `no_key_is_called_lost_while_a_paused_node_has_its_index` in `crates/cli/tests/operations/last_index.rs`
+- `an_index_outlives_a_long_pause_of_its_steward_and_the_death_of_its_heir` in `tools/sim/tests/simulate/last_index.rs`
+- `crates/control/tests/cluster/stranded.rs`
+
+## What it costs, and what it does not cover
+
+- No cleaning round ends while an index is stranded, so a busy pool fills until the node is back or given up.
+- If a node's host loses power together with its tables' servers and the coordinators run on, `accept-loss` needs `--give-up-down-servers`, unless the node starts again at the same address.
+- A leader that has restarted since it could last have heard the node does not wait for it. Otherwise every full power cut would need that flag.
+- Tables that are lost only after the shard was dealt out strand nothing. In these two cases a key can still come back after `DATALOSS`, with its right value.
