@@ -47,7 +47,7 @@ fn a_drain_for_which_the_status_shows_room_does_not_crowd_the_pool() {
         cluster.run(ms(6000));
     }
     cluster.within(ms(60_000), |c| {
-        assert_ne!(c.map().globals.space, Space::Crowded);
+        assert_ne!(c.map().globals.space, Space::Crowded, "{:#?}", c.status());
         let now = c.now;
         c.control().request(Request::DrainServer(ServerId(1)), now) == Ok(Progress::Done)
     });

@@ -116,6 +116,7 @@ impl From<Globals> for today::Globals {
             twins_begun: old.twins_begun,
             round: old.round,
             rules: old.rules,
+            scarce: false,
         }
     }
 }

@@ -23,7 +23,7 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, SHORT_LAG};
+use hotshard_format::time::{Moment, NotAhead, SHORT_LAG};
 use hotshard_format::write::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -113,6 +113,8 @@ pub struct KeyQueue {
     /// Upkeep has logged the last change. Fields may expire faster than changes are published, so the
     /// next expiry waits for a write to have its turn.
     owes_a_turn: bool,
+    /// When reads that cannot be logged were looked at, and the time by the wall clock then.
+    looked: Option<Box<(Moment, NotAhead)>>,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
@@ -197,6 +199,14 @@ impl KeyQueue {
     pub fn end_upkeep_when_published(&mut self) {
         self.upkeep =
             if self.upkeep.relocates() { Upkeep::RelocationEnding } else { Upkeep::Ending };
+    }
+
+    /// The time of an earlier look at which the nth request was here already, or else the present.
+    pub fn first_look(&mut self, nth: usize, ctx: &Context) -> NotAhead {
+        let has_seen = |at: Moment| self.writes.iter().any(|it| it.is_read() && it.came < at);
+        self.looked.take_if(|look| !has_seen(look.0));
+        let (at, wall) = **self.looked.get_or_insert_with(|| Box::new((ctx.now, ctx.wall)));
+        if self.writes[nth].came < at { wall } else { ctx.wall }
     }
 
     pub fn upkeep_has_logged(&mut self) {

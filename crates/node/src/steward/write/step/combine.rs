@@ -10,7 +10,7 @@ use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 use smallvec::SmallVec;
 
-use super::room::Cause;
+use super::room::{Cause, only_deletes};
 use super::{Known, Pause, WriteStep, is_nameless, longest_entry, terms};
 use crate::channel::pool::Unreadable;
 use crate::clocks::cutoff::Dates;
@@ -57,8 +57,11 @@ impl WriteStep<'_> {
         let longest = longest_entry(settings);
         let value = if ample { (stored.max(written) + grown).min(longest) } else { stored };
         // In a shortage no record grows, and deletes must leave the cleaner room to move records to.
-        let record =
-            if ample { value + ids::most_bytes(settings, stored, new_ids) } else { longest };
+        let record = if ample {
+            value + ids::most_bytes(settings, stored, new_ids)
+        } else {
+            longest.max(stored)
+        };
         let longest_reply =
             MOST_REPLY + if results > self.queue.writes().len() { longest } else { value };
         let replies = results * MOST_REPLY + values * value;
@@ -269,7 +272,9 @@ impl WriteStep<'_> {
             if let Some(result) = state.repeat(&write) {
                 return result;
             }
-            if state.would_store(&write) {
+            if state.would_store(&write)
+                && !only_deletes(&write, state, terms(self.ctx, key, Until::NEVER))
+            {
                 return Err(Error::OutOfMemory);
             }
         }

@@ -5,15 +5,37 @@
 //! those stop once room is [scarce](hotshard_map::Globals::scarce), and the record stays as it is, ids and all.
 
 use hotshard_format::slot::Slot;
+use hotshard_format::write::Write;
 use hotshard_map::Space;
 
 use super::{WriteStep, longest_entry};
+use crate::steward::write::apply::{State, Terms};
 
 /// Why a slot is to change.
 #[derive(Clone, Copy)]
 pub(super) enum Cause {
     Request,
     Upkeep,
+}
+
+/// Whether a write of fields or expiry times would delete something from this key, or else change nothing.
+pub(super) fn only_deletes(write: &Write, state: &State<'_>, terms: Terms) -> bool {
+    let may_delete = |step: &Write| {
+        !step.stores()
+            || matches!(
+                step,
+                Write::DeleteFields(_)
+                    | Write::Expire { .. }
+                    | Write::ExpireFields { .. }
+                    | Write::GetAndExpire(_)
+                    | Write::GetAndExpireFields { .. }
+            )
+    };
+    write.steps().iter().all(may_delete) && {
+        let mut after = state.clone();
+        _ = after.apply(write.clone(), terms);
+        !after.changed || after.value_length() < state.value_length()
+    }
 }
 
 impl WriteStep<'_> {

@@ -5,7 +5,7 @@
 
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
-use hotshard_format::time::{NotAhead, UnixMillis};
+use hotshard_format::time::NotAhead;
 use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
@@ -44,10 +44,9 @@ impl WriteStep<'_> {
             let own = records.clone().flatten().find(is_own);
             let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
             let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
-            // The read takes effect when it came. By the time that the map has the present, that has passed.
-            let waited = (self.ctx.now - self.queue.writes()[nth].came).as_millis() as u64;
+            // Fields may expire faster than the map can follow, so a read keeps the time of its first look.
             let settled = wall.0.min(passed);
-            let then = NotAhead(UnixMillis(wall.0.0.saturating_sub(waited)).max(settled));
+            let then = NotAhead(self.queue.first_look(nth, self.ctx).0.max(settled));
             state.expire(NotAhead(settled));
             if state.expire(then) {
                 if self.log.passing.proposal_due(self.ctx.now) {
