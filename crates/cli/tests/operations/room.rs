@@ -1,9 +1,11 @@
 //! What goes on in a pool that has little room.
 
 use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hotshard_client::{Error, Store};
 use hotshard_cluster::{Role, Signal, Spec};
+use redis::Commands;
 
 use crate::support::{Local, PATIENCE, eventually};
 
@@ -97,4 +99,42 @@ fn tables_for_keys_that_never_came_make_way_for_their_own_repair() {
         settled(|| store.delete(&key).wait()).unwrap();
     }
     eventually("new keys are taken again", || store.put("new", "1").wait().is_ok());
+}
+
+#[test]
+fn a_full_pool_deletes_fields() {
+    let mut local = Local::with(|spec| (spec.memory, spec.segment_bytes) = (2 * MEMORY, 4 << 20));
+    let mut redis = local.redis(0);
+    eventually("the hashes are stored", || {
+        ["a", "b"].iter().all(|key| redis.hset::<_, _, _, ()>(key, "field", 1).is_ok())
+    });
+    fill(&local.embed(), 0);
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("overwrites fill the pool", || {
+        (0..100).any(|nth| redis.set::<_, _, ()>(format!("feature:{nth}"), &VALUE[..]).is_err())
+            && local.json("status")["space"] == "Full"
+    });
+    assert_eq!(redis.hdel("a", "field"), Ok(1));
+    assert_eq!(redis.expire("b", 0), Ok(1));
+}
+
+#[test]
+fn a_hash_whose_fields_keep_expiring_answers_with_one_server_or_two() {
+    let mut local = Local::with(|spec| {
+        spec.memory_servers = 2;
+        spec.add_flags(Role::MemoryServer, ["--delay-us=5000"]);
+    });
+    let mut redis = local.redis(0);
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let mut fields = redis::pipe();
+    fields.atomic().hset("campaign", "total", 100);
+    // They go on expiring for longer than eight tries of each request can take.
+    for nth in 0..9000 {
+        fields.cmd("HSETEX").arg(("campaign", "PXAT", now + 5 * nth, "FIELDS", 1, nth, 1));
+    }
+    eventually("the fields are stored", || fields.exec(&mut redis).is_ok());
+    assert!((0..8).any(|_| redis.hset("campaign", "total", 7) == Ok(0)));
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("one server is left", || local.json("status")["memory_servers"] == 1);
+    assert!((0..8).any(|_| redis.hget("campaign", "total") == Ok(7)));
 }

@@ -79,7 +79,9 @@ impl Cleaner {
     /// Whether the data fits without this server, if that does not depend on how much is garbage.
     fn is_plain(&self, server: ServerId, view: View) -> Option<bool> {
         let limit = limit_without(&[server], &view.state);
-        (limit < 0.0 || self.most_live(view) <= limit).then_some(limit >= 0.0)
+        // Each steward may have grown by a segment that it has not told of.
+        let untold = live(view) + view.state.crew.stewards as f64;
+        (limit < 0.0 || self.most_live(view).max(untold) <= limit).then_some(limit >= 0.0)
     }
 
     fn room_without(&self, server: ServerId, view: View) -> Option<i64> {

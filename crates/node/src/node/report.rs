@@ -193,4 +193,17 @@ mod tests {
         }
         assert_eq!(news, [130, 60, 0, 50]);
     }
+
+    #[test]
+    fn few_deletes_are_told_of_only_in_a_pool_that_lacks_room() {
+        let (mut told, ctx) = (Told::default(), &mut Context::new(crate::Config::for_tests()));
+        (ctx.grown, ctx.map.settings.segment_bytes) = (-1000, 1 << 20);
+        let counts = [hotshard_map::Space::Ample, hotshard_map::Space::Crowded].map(|space| {
+            let mut count = 0;
+            ctx.map.globals.space = space;
+            told.update(ctx, |_| count += 1);
+            count
+        });
+        assert_eq!(counts, [0, 1]);
+    }
 }
