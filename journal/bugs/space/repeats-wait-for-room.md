@@ -4,13 +4,13 @@ Date: 2027-01-09
 
 **Found by** CI.
 
-**How it showed.** `a_pool_that_takes_no_more_keys_comes_through` failed now and then with "a repeat is refused". Before the fix we ran it 12 times from 0.2.0, three at once, and it passed each time.
+**How it showed.** `a_pool_that_takes_no_more_keys_comes_through` failed now and then with "a repeat is refused". We did not reproduce it before the fix.
 
 **Cause.** A `Full` pool answered repeats, but in a `Tight` one they waited like any put. New nodes and converted tables both make such a pool tight. This is read from the code, since we have no trace of a failed run.
 
 **Fix.** A repeat needs no room, and is answered in any state. A table is converted only if that leaves each steward a free segment above the reserve, and the cleaner makes that room.
 
-**Tests.** The test above.@C7@
+**Tests.** The test above.
 
 **Cost.** Conversions can wait for cleaning.
 

@@ -13,3 +13,5 @@ Date: 2027-01-09
 **Tests.** `a_late_server_whose_room_is_needed_stays_in_use` in `tools/sim/tests/simulate/space.rs`, and `a_drain_for_which_the_status_shows_room_does_not_crowd_the_pool` in `crates/control/tests/cluster/room.rs`.
 
 **Cost.** Requests stay slow while a needed server is late. `room_after_loss_bytes` is up to a seventh lower in a small pool, and drains are refused that much sooner.
+
+`status_warns_while_the_pool_could_not_take_the_loss_of_a_server` now starts 33% full. At its former 35%, two servers would refuse new keys, so the warning that it ruled out is right.

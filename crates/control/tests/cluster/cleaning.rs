@@ -339,7 +339,7 @@ fn large_tables_are_repaired_while_their_server_stays_down() {
 #[test]
 fn status_warns_while_the_pool_could_not_take_the_loss_of_a_server() {
     let warns = |c: &mut Cluster| c.status().warnings.iter().any(|it| it.contains("the loss of"));
-    let mut cluster = filled(&Shape::default(), 35);
+    let mut cluster = filled(&Shape::default(), 33);
     cluster.world.records.put_rate = 200.0;
     for _ in 0..300 {
         cluster.run(ms(100));

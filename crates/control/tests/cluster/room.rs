@@ -33,24 +33,21 @@ fn growth_in_racks_after_a_dead_server_was_repaired_stops_no_write() {
 
 #[test]
 fn a_drain_for_which_the_status_shows_room_does_not_crowd_the_pool() {
-    let mut cluster = Cluster::formed(&Shape::default());
-    cluster.world.records.size_for(90);
-    grow(&mut cluster, |c| {
-        c.status().room_after_loss_bytes.is_some_and(|room| room < 4 * SEGMENT as i64)
+    let drained = [31, 33, 35, 37].into_iter().filter(|percent| {
+        let mut cluster = filled(&Shape::default(), *percent);
+        // Model nodes do not tell of growth, so it takes overwrites and their surveys to count the data.
+        cluster.world.records.put_rate = 200.0;
+        cluster.run(ms(8000));
+        cluster.world.records.put_rate = 0.0;
+        let shows_room = cluster.status().room_after_loss_bytes >= Some(0);
+        cluster.within(ms(60_000), |c| {
+            assert_ne!(c.map().globals.space, Space::Crowded, "at {percent}%");
+            let (now, drain) = (c.now, Request::DrainServer(ServerId(1)));
+            !shows_room || c.control().request(drain, now) == Ok(Progress::Done)
+        });
+        shows_room
     });
-    cluster.run(ms(5000));
-    while cluster.status().room_after_loss_bytes.unwrap() < 0 {
-        let stored = cluster.world.records.homes.iter_mut().filter(|home| home.is_some());
-        stored.take(32).for_each(|home| *home = None);
-        let now = cluster.now;
-        _ = cluster.control().request(Request::DrainServer(ServerId(1)), now);
-        cluster.run(ms(6000));
-    }
-    cluster.within(ms(60_000), |c| {
-        assert_ne!(c.map().globals.space, Space::Crowded, "{:#?}", c.status());
-        let now = c.now;
-        c.control().request(Request::DrainServer(ServerId(1)), now) == Ok(Progress::Done)
-    });
+    assert!(drained.count() > 0);
 }
 
 #[test]
