@@ -10,6 +10,6 @@ Date: 2027-01-09
 
 **Fix.** The verdict waits up to 10 s more while the map shows surplus open segments. It never rests on a survey during which a segment was sealed or a shard moved. The warning now logs the supply and the live data.
 
-**Tests.** `seals_that_take_seconds_do_not_make_a_crowded_pool_full` in `crates/control/tests/cluster/crowding.rs`, in which 2,177 puts were refused before.
+**Tests.** `seals_that_take_seconds_do_not_make_a_crowded_pool_full` in `crates/control/tests/cluster/crowding.rs`, in which 2,177 puts were refused before. Afterwards the original test passed 30 runs of 30, four at once.
 
 **Cost.** A pool that is full can answer `TRYAGAIN` for longer before it answers `OOM`.
