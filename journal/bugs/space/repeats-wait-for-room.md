@@ -10,7 +10,7 @@ Date: 2027-01-09
 
 **Fix.** A repeat needs no room, and is answered in any state. A table is converted only if that leaves each steward a free segment above the reserve, and the cleaner makes that room.
 
-**Tests.** The test above, which **still fails** on crowded cores. After this change, five runs at once on four busy cores failed 11 times in 30. The eight that we read had the same message, at the first repeats after the upgrade, and `status` showed no problem afterwards. So there is another cause, which we have not found. No test covers a repeat in a tight pool alone.
+**Tests.** The test above, which **still fails** on crowded cores. After this change, five runs at once on four busy cores failed 11 times in 30. The eight that we read had the same message, at the first repeats after the upgrade, and `status` showed no problem afterwards. So there is another cause, which we have not found. Later, on a quieter machine, five runs at once all passed, both with and without this change. No test covers a repeat in a tight pool alone.
 
 **Cost.** Conversions can wait for cleaning.
 
