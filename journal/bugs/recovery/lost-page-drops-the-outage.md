@@ -16,7 +16,7 @@ At a page that it could not read, the ledger started over, and so let go of all 
 
 The ledger notes a gap and goes on behind the lost pages. `restore` waits until it has read all that was written before the guard, and refuses if it does not run and the pool has such pages.
 
-That was not enough, as commit a859ec45 shows. With deletes streaming while the servers died, 3 of 4,784 and 5 of 1,545 were in the lost pages themselves, and came back. So a steward now keeps its last second of pages, and appends them again when both servers are silent. The feed then lacked nothing.
+That was not enough, as commit 337f6117 shows. With deletes streaming while the servers died, 3 of 4,784 and 5 of 1,545 were in the lost pages themselves, and came back. So a steward now keeps its last second of pages, and appends them again when both servers are silent. The feed then lacked nothing.
 
 ## The test
 
