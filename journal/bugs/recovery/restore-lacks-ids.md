@@ -19,7 +19,9 @@ The ledger counts its own running time, and takes the span from the ids. It keep
 
 ## The test
 
-The first three tests in `crates/ledger/src/tests/restoring.rs`. The sync of `synced` and the ids that do not fit were checked only by the original cases, which need a loop device and half a million ids.
+The first three tests in `crates/ledger/src/tests/restoring.rs`. `a_key_whose_ids_do_not_fit_is_restored_and_refuses_them` runs on real processes. The sync of `synced` was checked only by the original case, which needs a loop device.
+
+Two losses within 25 s, under spends, gave 8, 0 and 10 extra charges in three runs of 0.4.0, and none in three runs with the fix.
 
 ## The cost
 
