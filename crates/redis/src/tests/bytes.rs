@@ -88,6 +88,7 @@ fn writes_that_return_values_count_too() {
 #[test]
 fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads() {
     let rig = with_large_values(MAX_VALUE);
+    rig.state().is_prompt = true;
     let mut client = rig.client();
     let keys = (0..3 * KEYS).map(|n| n % KEYS);
     client.send(keys.clone().map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect::<String>());
@@ -110,6 +111,7 @@ fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads()
 #[test]
 fn such_writes_of_many_clients_share_one_bound() {
     let rig = with_large_values(MAX_VALUE);
+    rig.state().is_prompt = true;
     let mut clients = [(); 8].map(|()| rig.client());
     let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
     clients.iter_mut().for_each(|client| _ = client.send(&reads));
@@ -144,4 +146,16 @@ fn long_replies_take_turns_and_those_that_are_never_read_make_way() {
         (0..20).map(|_| patient.ask(&format!("MGET{all}"))).find(|it| code(it) != "TRYAGAIN");
     let reply = reply.expect("the patient client never had its turn");
     assert_eq!(reply[1..].split(", ").enumerate().filter(|(n, it)| is_value(it, *n)).count(), KEYS);
+}
+
+#[test]
+fn an_open_transaction_counts_with_the_memory_of_its_steps() {
+    const COMMANDS: usize = 9000;
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.send(format!("MULTI\n{}", "INCR k\n".repeat(COMMANDS))).replies(1 + COMMANDS);
+    let least = COMMANDS * size_of::<hotshard_client::Write>();
+    rig.until(|rig| rig.server.stats().buffered_bytes as usize >= least);
+    assert_eq!(client.ask("DISCARD"), "+OK");
+    rig.until(|rig| (rig.server.stats().buffered_bytes as usize) < COMMANDS);
 }

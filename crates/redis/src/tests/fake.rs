@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fastrand::Rng;
 use hotshard_client::{
-    Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
-    UnixMillis, Version, Write, most_returned, parse_counter,
+    Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Moment,
+    Outcome, Page, UnixMillis, Version, Write, moment, most_returned, parse_counter,
 };
 
 use super::client::Client;
@@ -54,6 +54,8 @@ pub struct State {
     pub counting: Duration,
     /// While set, a batch that is submitted after its deadline gets no answers.
     pub keeps_deadlines: bool,
+    /// While set, the front end's clock counts a busy turn as at most 1 ms, however little CPU it gets.
+    pub is_prompt: bool,
     /// How many writes each key has refused for being busy.
     refusals: HashMap<Vec<u8>, usize>,
     /// The first outcome of each write that had an id.
@@ -74,6 +76,8 @@ impl Rig {
             running: Vec::new(),
             late: HashSet::new(),
             rng: Rng::with_seed(7),
+            clock: [moment(); 2],
+            is_idle: false,
         };
         Ok(Self { server: Server::start(config, |_| fake)?, state })
     }
@@ -88,9 +92,9 @@ impl Rig {
 
     /// Waits until `holds` does.
     pub fn until(&self, holds: impl Fn(&Self) -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(60);
+        let deadline = moment() + Duration::from_secs(60);
         while !holds(self) {
-            assert!(Instant::now() < deadline, "waited in vain: {:?}", self.server.stats());
+            assert!(moment() < deadline, "waited in vain: {:?}", self.server.stats());
             std::thread::sleep(Duration::from_millis(2));
         }
     }
@@ -110,14 +114,17 @@ impl Rig {
 
 struct Fake {
     state: Arc<Mutex<State>>,
-    running: Vec<(u64, Job, Instant)>,
+    running: Vec<(u64, Job, Moment)>,
     /// The tokens of the jobs that will miss their deadlines.
     late: HashSet<u64>,
     rng: Rng,
+    /// The front end's last reading, and the true time then.
+    clock: [Moment; 2],
+    is_idle: bool,
 }
 
 impl Backend for Fake {
-    fn submit(&mut self, token: u64, mut job: Job, deadline: Instant) {
+    fn submit(&mut self, token: u64, mut job: Job, deadline: Moment) {
         let stalls = |key: &[u8]| key.starts_with(b"stalled");
         let mut state = self.state.lock().unwrap();
         state.jobs += 1;
@@ -137,9 +144,9 @@ impl Backend for Fake {
             state.may_return += most_returned(write.steps()).min(MAX_VALUE);
         }
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
-        let ends = if stalled { deadline } else { Instant::now() + takes };
+        let ends = if stalled { deadline } else { moment() + takes };
         self.late.extend((!takes.is_zero() && ends > deadline).then_some(token));
-        let is_late = state.keeps_deadlines && deadline <= Instant::now();
+        let is_late = state.keeps_deadlines && deadline <= moment();
         self.late.extend((is_late && matches!(job, Job::Lookups(_))).then_some(token));
         self.running.push((token, job, ends.min(deadline)));
     }
@@ -151,11 +158,11 @@ impl Backend for Fake {
 
     fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
         let mut state = self.state.lock().unwrap();
-        let (paused, now) = (state.paused, Instant::now());
+        let (paused, now) = (state.paused, moment());
         self.rng.shuffle(&mut self.running);
         let holds_writes = state.holds_writes;
         let is_held = |job: &Job| paused || holds_writes && !matches!(job, Job::Lookups(_));
-        let ends = |job: &mut (_, _, Instant)| !is_held(&job.1) && job.2 <= now && self.rng.bool();
+        let ends = |job: &mut (_, _, Moment)| !is_held(&job.1) && job.2 <= now && self.rng.bool();
         let ended = self.running.extract_if(.., ends);
         out.extend(ended.map(|(token, job, _)| match (self.late.remove(&token), job) {
             (true, Job::Lookups(lookups)) => (token, Done::Lookups(lookups)),
@@ -166,11 +173,23 @@ impl Backend for Fake {
 
     fn arm(&mut self) -> bool {
         // On a busy host each yield costs a time slice, which jobs that are due cannot spare.
-        let now = Instant::now();
+        let now = moment();
         if self.state.lock().unwrap().paused || self.running.iter().all(|job| job.2 > now) {
             std::thread::yield_now();
         }
-        self.running.is_empty()
+        self.is_idle = self.running.is_empty();
+        self.is_idle
+    }
+
+    fn now(&mut self) -> Moment {
+        let most = match (self.state.lock().unwrap().is_prompt, std::mem::take(&mut self.is_idle)) {
+            (false, _) => Duration::MAX,
+            (true, true) => crate::limits::SWEEP,
+            (true, false) => Duration::from_millis(1),
+        };
+        let ([shown, then], now) = (self.clock, moment());
+        self.clock = [shown + (now - then).min(most), now];
+        self.clock[0]
     }
 
     fn wall(&self) -> UnixMillis {
