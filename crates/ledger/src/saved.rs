@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use hotshard_format::feed::Group;
 use hotshard_format::time::UnixMillis;
 
 use crate::Selection;
@@ -69,6 +70,39 @@ impl Saved {
             |key, row| if self.unfolded.contains_key(key) { Ok(()) } else { show(key, row) },
         )?;
         self.unfolded.iter().try_for_each(|(key, row)| show(key, row.clone()))
+    }
+
+    /// Gives the keys that have changed in the `present` era their last values from before it, as far as the
+    /// feed has those since its last gap.
+    pub fn go_back_before(&mut self, present: Present) -> Result<()> {
+        let (mut sought, mut is_earlier) = (foldhash::HashSet::default(), false);
+        self.each_value(present, |key, last| {
+            sought.extend((last == Last::Present).then(|| key.to_vec()))
+        })?;
+        for number in (0..self.end).rev() {
+            let Some((block, _)) = self.feed.block(number)? else { break };
+            for page in block.pages.iter().rev() {
+                let stamp = Stamp { cluster: block.cluster, version: page.version };
+                if present.has(stamp) {
+                    continue;
+                }
+                is_earlier = true;
+                for (group, _) in Vec::from_iter(Group::all_in(&page.groups)).into_iter().rev() {
+                    if group.is_decisive()
+                        && let Some(key) = sought.take(group.key)
+                    {
+                        let value = group.left.map(|held| Value::over(None, held));
+                        self.unfolded.insert(key, Row { stamp, time: page.time, value });
+                    }
+                }
+            }
+            if sought.is_empty()
+                || is_earlier && block.follows_gap && !block.kept(self.standing).is_unbroken
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Shows each key that the ledger knows.

@@ -61,7 +61,7 @@ pub struct Value {
 
 impl Value {
     /// It reuses the memory of the `old` one, since a busy key changes many times in one fold.
-    fn over(old: Option<Self>, Held { kind, value, expires }: Held<'_>) -> Self {
+    pub(crate) fn over(old: Option<Self>, Held { kind, value, expires }: Held<'_>) -> Self {
         let mut bytes = old.map(|old| old.bytes).unwrap_or_default();
         value.clone_into(&mut bytes);
         Self { kind, bytes, expires }

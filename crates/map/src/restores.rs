@@ -38,6 +38,8 @@ pub struct Run {
     /// The identity of the ledger's folder.
     pub folder: u64,
     pub guard: Guard,
+    /// It takes back what another folder has restored.
+    pub overrules: bool,
     pub has_ended: bool,
 }
 

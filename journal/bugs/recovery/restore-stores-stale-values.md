@@ -28,3 +28,5 @@ About two proposals a second from each steward that writes followed keys. A new 
 
 Commit 74cf025f stored such values and printed a count. It also put a field into the middle of each block, so it could not read the folders of 0.4.0. A fixture from that release now guards against this.
 Going by the ledger's eviction was dropped on paper, since after a power cut of everything that comes before the loss is seen.
+
+An independent test of commit 66ac4412 found that `--replace` from the better ledger gave its ids but not its values, if that ledger had been running and so had followed the first restore. Such a run now takes each key's last value before the loss from the feed, and gives no ids where the feed has none. `a_better_ledger_that_has_followed_anothers_restore_can_still_replace_it` shows it.

@@ -203,7 +203,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let (store, saved) = (local.embed(), hotshard_ledger::Saved::open(&data).unwrap());
     let (keys, folder) = (saved.selection.clone(), saved.identity);
     drop(saved);
-    let run = Run { id: 1, keys, folder, guard: Guard::Lost, has_ended: false };
+    let run = Run { id: 1, keys, folder, guard: Guard::Lost, overrules: false, has_ended: false };
     let begin = RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.guarded).unwrap());
     let admin = Client::new(
         local.cluster.manifest().coordinators().iter().map(ToString::to_string).collect(),

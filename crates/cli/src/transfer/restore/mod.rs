@@ -102,7 +102,11 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
         checks.expect_ledger(&map)?;
     }
     let id = u64::from_le_bytes(hotshard_link::random()) | 1;
-    let run = Run { id, keys, folder: saved.identity, guard, has_ended: false };
+    let overrules = guard == Guard::Replaced
+        && restores
+            .runs_of_any(&keys)
+            .any(|it| it.folder != saved.identity || it.overrules && !it.has_ended);
+    let run = Run { id, keys, folder: saved.identity, guard, overrules, has_ended: false };
     take(checks, outset, RestoreStep::Begin(run, restores.guarded), id)?;
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
@@ -125,8 +129,11 @@ fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Re
 fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
     let restores = checks.map(MapVersion(1))?.feed.restores;
-    ensure!(restores.run(run).is_some(), OVERTAKEN);
-    let (saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
+    let overrules = restores.run(run).context(OVERTAKEN)?.overrules;
+    let (mut saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
+    if overrules {
+        saved.go_back_before(present)?;
+    }
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
@@ -136,6 +143,8 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
             let value = match last {
                 Last::Earlier(value) => Some(value),
                 Last::GivenUp(value) => Some(args.stale.then_some(value)),
+                // Its value stays the other folder's, and so do its ids.
+                Last::Present if overrules => return Ok(()),
                 Last::Present => None,
             };
             sender.add(key, ids, value.map(|value| last_step(value, args.replace)))

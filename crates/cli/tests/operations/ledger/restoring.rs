@@ -166,6 +166,21 @@ fn a_second_ledger_adds_no_ids_to_the_first_ones_balance() {
 }
 
 #[test]
+fn a_better_ledger_that_has_followed_anothers_restore_can_still_replace_it() {
+    let spend = "HS.SPEND budget:0 300 bid";
+    let Local { cluster, dir: ahead } = new_cluster_after(&["SET budget:0 1000", spend]);
+    drop(cluster);
+    let new = new_cluster_after(&["SET budget:0 1000"]);
+    fs::rename(ahead.path().join("old"), new.path("ahead")).unwrap();
+    let _ledger = Running::start(&mut new.command("ledger --data ahead --prefix budget: user:"));
+    assert_eq!(tail(&new, "ahead", 3)[2]["op"], "gap");
+    succeeds(&mut new.command("restore old"));
+    succeeds(&mut new.command("restore ahead --replace"));
+    assert_eq!(ask::<(i64, i64)>(&mut new.redis(0), spend), (1, 700));
+    assert_eq!(budgets(&new), [Some(700)]);
+}
+
+#[test]
 fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
     let mut local = with_ledger();
     write(&local, &["SET budget:0 9"]);

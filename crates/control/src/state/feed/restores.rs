@@ -149,7 +149,7 @@ mod tests {
     fn begin(state: &mut State, id: u64, guard: Guard) {
         let keys =
             Selection { prefixes: vec![b"k".into()], part: (NonZeroU32::MIN, NonZeroU32::MIN) };
-        let run = Run { id, keys, folder: 0, guard, has_ended: false };
+        let run = Run { id, keys, folder: 0, guard, overrules: false, has_ended: false };
         state.restore_step(RestoreStep::Begin(run, state.map.feed.restores.guarded));
     }
 
