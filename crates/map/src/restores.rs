@@ -46,8 +46,8 @@ pub struct Run {
 /// What an operator's command asks of the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
-    /// Begins a run in place of any other of those keys, if [`Restores::guarded`] is still this.
-    Begin(Run, MapVersion),
+    /// Begins a run in place of any other of those keys, if they still stand as the command saw them.
+    Begin(Run, Box<Restores>),
     End(u64),
     /// No key waits any more.
     Forgo,

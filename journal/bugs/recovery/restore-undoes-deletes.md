@@ -29,3 +29,5 @@ A tombstone for each key that is deleted or expires under the guard, written aga
 
 Commit 74cf025f refused all deletes until the restore had ended. That kept erasures waiting, and an expiry cannot be refused.
 An id for each write of `--replace` was dropped on paper: a pause or a second run can outlast any id.
+
+An independent test of commit 66ac4412 paused a restore before its run began, and resumed it after another had ended. It reopened the keys, and brought 100 deleted ones back. A run now begins only if the guard and the runs of its keys are as the command saw them, which `a_late_beginning_reopens_nothing` checks.

@@ -204,7 +204,8 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let (keys, folder) = (saved.selection.clone(), saved.identity);
     drop(saved);
     let run = Run { id: 1, keys, folder, guard: Guard::Lost, overrules: false, has_ended: false };
-    let begin = RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.guarded).unwrap());
+    let begin =
+        RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.clone()).unwrap().into());
     let admin = Client::new(
         local.cluster.manifest().coordinators().iter().map(ToString::to_string).collect(),
         None,

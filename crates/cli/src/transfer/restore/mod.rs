@@ -107,7 +107,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
             .runs_of_any(&keys)
             .any(|it| it.folder != saved.identity || it.overrules && !it.has_ended);
     let run = Run { id, keys, folder: saved.identity, guard, overrules, has_ended: false };
-    take(checks, outset, RestoreStep::Begin(run, restores.guarded), id)?;
+    take(checks, outset, RestoreStep::Begin(run, restores.clone().into()), id)?;
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
     }

@@ -62,8 +62,11 @@ impl State {
         let restores = &self.map.feed.restores;
         let is_whole = self.census.lost() == 0 && !self.is_forfeiting();
         match step {
-            RestoreStep::Begin(run, guarded) => {
-                is_whole && *guarded == restores.guarded && restores.run(run.id).is_none()
+            RestoreStep::Begin(run, seen) => {
+                is_whole
+                    && seen.guarded == restores.guarded
+                    && seen.guard_of_any(&run.keys) == restores.guard_of_any(&run.keys)
+                    && seen.runs_of_any(&run.keys).eq(restores.runs_of_any(&run.keys))
             }
             RestoreStep::End(id) => is_whole && restores.run(*id).is_some_and(|it| !it.has_ended),
             RestoreStep::Forgo => !restores.awaited.is_empty(),
@@ -150,7 +153,7 @@ mod tests {
         let keys =
             Selection { prefixes: vec![b"k".into()], part: (NonZeroU32::MIN, NonZeroU32::MIN) };
         let run = Run { id, keys, folder: 0, guard, overrules: false, has_ended: false };
-        state.restore_step(RestoreStep::Begin(run, state.map.feed.restores.guarded));
+        state.restore_step(RestoreStep::Begin(run, state.map.feed.restores.clone().into()));
     }
 
     #[test]
@@ -165,6 +168,19 @@ mod tests {
             state.restore_step(RestoreStep::End(id));
             assert_eq!(state.map.feed.restores.guard(b"key"), guard);
             assert!(!state.map.feed.restores.is_restoring(id, b"key"));
+        }
+    }
+
+    #[test]
+    fn a_late_beginning_reopens_nothing() {
+        for ending in [RestoreStep::End(1), RestoreStep::Forgo] {
+            let mut state = after_loss();
+            let seen = state.map.feed.restores.clone();
+            begin(&mut state, 1, Guard::Lost);
+            let late = Run { id: 2, ..state.map.feed.restores.runs[0].clone() };
+            state.restore_step(ending);
+            state.restore_step(RestoreStep::Begin(late, seen.into()));
+            assert_eq!(state.map.feed.restores.guard(b"key"), None);
         }
     }
 
