@@ -23,7 +23,7 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, SHORT_LAG};
+use hotshard_format::time::{Moment, NotAhead, SHORT_LAG};
 use hotshard_format::write::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -110,6 +110,11 @@ pub struct KeyQueue {
     /// The KiB of the pass that it has, or zero.
     pass: u16,
     upkeep: Upkeep,
+    /// Upkeep has logged the last change. Fields may expire faster than changes are published, so the
+    /// next expiry waits for a write to have its turn.
+    owes_a_turn: bool,
+    /// When reads that cannot be logged were looked at, and the time by the wall clock then.
+    looked: Option<Box<(Moment, NotAhead)>>,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
@@ -131,7 +136,8 @@ impl KeyQueue {
     /// What its next step is for, unless it has no work.
     #[inline]
     pub fn task(&self) -> Option<Task> {
-        if matches!(self.upkeep, Upkeep::Due | Upkeep::RelocationDue) {
+        let gives_way = || self.owes_a_turn && !self.writes.is_empty();
+        if self.upkeep == Upkeep::RelocationDue || self.upkeep == Upkeep::Due && !gives_way() {
             Some(Task::Upkeep)
         } else if self.chores.is_some() {
             Some(Task::Chore)
@@ -157,6 +163,7 @@ impl KeyQueue {
 
     #[inline]
     pub fn remove_write(&mut self, nth: usize) -> Option<Queued> {
+        self.owes_a_turn = false;
         self.writes.remove(nth).inspect(|queued| self.bytes -= bytes(queued))
     }
 
@@ -194,10 +201,22 @@ impl KeyQueue {
             if self.upkeep.relocates() { Upkeep::RelocationEnding } else { Upkeep::Ending };
     }
 
+    /// The time of an earlier look at which the nth request was here already, or else the present.
+    pub fn first_look(&mut self, nth: usize, ctx: &Context) -> NotAhead {
+        let has_seen = |at: Moment| self.writes.iter().any(|it| it.is_read() && it.came < at);
+        self.looked.take_if(|look| !has_seen(look.0));
+        let (at, wall) = **self.looked.get_or_insert_with(|| Box::new((ctx.now, ctx.wall)));
+        if self.writes[nth].came < at { wall } else { ctx.wall }
+    }
+
+    pub fn upkeep_has_logged(&mut self) {
+        self.owes_a_turn = true;
+    }
+
     #[inline]
     fn reset(&mut self) {
         assert!(self.task().is_none(), "a key queue ends only when it has no work");
-        (self.stage, self.kept) = (Stage::Ready, None);
+        (self.stage, self.kept, self.owes_a_turn) = (Stage::Ready, None, false);
         // Clearing starts the next writes at the same, warm place.
         self.writes.clear();
         self.writes.shrink_to(8);
