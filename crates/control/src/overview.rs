@@ -56,7 +56,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .chain(&map.feed.restores.kept)
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
-        unrestored_prefixes: map.feed.restores.awaited.len() as u64,
+        unrestored_prefixes: map.feed.restores.guarded_prefixes().len() as u64,
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,

@@ -1,6 +1,6 @@
 //! Which keys wait for a ledger's values, and which restores may give them those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::feed::Selection;
 use hotshard_format::ids::MapVersion;
@@ -56,7 +56,18 @@ pub enum RestoreStep {
 impl Restores {
     #[inline]
     pub fn guard(&self, key: &[u8]) -> Option<Guard> {
-        if self.awaited.is_empty() { None } else { self.find_guard(key) }
+        if self.guards_any() { self.find_guard(key) } else { None }
+    }
+
+    #[inline]
+    pub fn guards_any(&self) -> bool {
+        !self.awaited.is_empty() || self.runs.iter().any(|run| !run.has_ended)
+    }
+
+    /// The prefixes of which some keys may have a guard.
+    pub fn guarded_prefixes(&self) -> BTreeSet<&Vec<u8>> {
+        let under_way = self.runs.iter().filter(|run| !run.has_ended);
+        under_way.flat_map(|run| &run.keys.prefixes).chain(self.awaited.keys()).collect()
     }
 
     #[cold]
@@ -67,12 +78,14 @@ impl Restores {
         }
     }
 
-    /// The strictest guard that any of these keys may have.
+    /// The strictest guard that any of these keys may have. Only their own run makes them `Replaced`.
     pub fn guard_of_any(&self, keys: &Selection) -> Option<Guard> {
         if let Some(run) = self.runs.iter().rfind(|run| run.keys == *keys) {
             return (!run.has_ended).then_some(run.guard);
         }
-        self.awaited.iter().filter(|it| meets(keys, it.0)).map(|it| *it.1).max()
+        let others = self.runs_of_any(keys).filter(|run| !run.has_ended);
+        let awaited = self.awaited.iter().filter(|it| meets(keys, it.0)).map(|it| *it.1);
+        others.map(|run| run.guard.min(Guard::Foreign)).chain(awaited).max()
     }
 
     /// Whether that run is the one that is restoring the key.

@@ -23,3 +23,6 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [absent-ledger-gets-early-gap](absent-ledger-gets-early-gap.md) | 2027-01-09 | An absent ledger got a gap although the pool had room. |
 | [ledger-trouble-is-unseen](ledger-trouble-is-unseen.md) | 2027-01-09 | A ledger's lag, stops and gaps went unseen, and its folder was open. |
 | [false-id-reused](false-id-reused.md) | 2027-01-09 | A forgotten `HS.HSPEND` was taken for another kind of command. |
+| [guarded-delete-without-slot](guarded-delete-without-slot.md) | 2027-01-09 | A delete of an awaited key was dropped if its table was full. |
+| [replace-closes-other-part](replace-closes-other-part.md) | 2027-01-09 | `restore --replace` of one part closed the other part's live keys. |
+| [departed-steward-hides-lag](departed-steward-hides-lag.md) | 2027-01-09 | `restore` took an absent ledger as current if the steward of its missed writes had left. |

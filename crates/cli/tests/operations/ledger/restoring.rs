@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use hotshard_client::REQUEST_LIMIT;
 use hotshard_cluster::{Role, Spec, http_get};
+use hotshard_map::Map;
 
 use super::{ask, is_refused_as_lost, tail, with_ledger};
 use crate::support::{Local, Running, eventually, fails, succeeds};
@@ -246,4 +247,77 @@ fn a_key_whose_ids_do_not_fit_is_restored_and_refuses_them() {
     assert!(is_refused_as_lost(&mut new.redis(0), "HS.SPEND budget:0 1 149999"));
     write(&new, &["HS.SPEND budget:1 1 new"]);
     assert_eq!(budgets(&new), [Some(50_000), Some(8)]);
+}
+
+#[test]
+fn deletes_of_awaited_keys_stand_although_their_table_has_to_grow() {
+    let mut local = Local::with(|spec| (spec.ledger, spec.shards) = (vec!["budget:".into()], 1));
+    write(&local, &["SET budget:0 9"]);
+    tail(&local, "ledger-0", 1);
+    lose_all(&mut local);
+    let (redis, keys) =
+        (&mut local.redis(0), Vec::from_iter((0..40_000).map(|nth| format!("budget:{nth}"))));
+    for some in keys.chunks(4000) {
+        ask::<()>(redis, &format!("DEL {}", some.join(" ")));
+    }
+    for some in keys.chunks(1000) {
+        // A key that is still awaited refuses this.
+        let mut pipe = redis::pipe();
+        some.iter().for_each(|key| _ = pipe.get_del(key));
+        eventually("the keys are known to be deleted", || match pipe.exec(redis) {
+            Err(error) if !error.to_string().contains("DATALOSS") => false,
+            result => result.map(|()| true).unwrap(),
+        });
+    }
+}
+
+#[test]
+fn replacing_one_part_leaves_the_other_open() {
+    let local = Local::start();
+    let ledger = "ledger --data half --prefix budget: --part 1/2";
+    let _ledger = Running::start(&mut local.command(ledger));
+    let each = |command: &str| {
+        let redis = &mut local.redis(0);
+        (0..20).all(|nth| !is_refused_as_lost(redis, &format!("{command} budget:{nth} 1")))
+    };
+    assert!(each("SET"));
+    eventually("the ledger has a folder", || local.path("half/synced").exists());
+    tail(&local, "half", 1);
+    succeeds(&mut local.command("restore half --replace --stale"));
+    assert!(each("INCRBY"));
+}
+
+#[test]
+fn a_ledger_is_behind_although_the_steward_whose_change_it_missed_died_at_once() {
+    let mut local = with_ledger();
+    write(&local, &["SET budget:0 1000"]);
+    tail(&local, "ledger-0", 1);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&local, &["DEL budget:0"]);
+    (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    local.wait_serving();
+    assert_eq!(budgets(&local), [None]);
+    let store = local.embed();
+    eventually("the map knows that the dead stewards' pages were there to read", || {
+        let have_aged = |map: &Map| {
+            let segments = || {
+                map.feed
+                    .items
+                    .keys()
+                    .filter(|it| it.segment.is_some() && !map.members.contains_key(&it.writer))
+            };
+            let mut ages = segments().map(|it| map.feed.aged.get(it));
+            segments().count() > 0 && ages.all(|it| it.is_some_and(|it| it.pages == u64::MAX))
+        };
+        store.with_map(have_aged) == Some(true)
+    });
+    store.leave(crate::support::PATIENCE);
+    write(&local, &["SET other 1"]);
+    lose_all(&mut local);
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    settle(&local);
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    assert_eq!(budgets(&local), [None]);
 }

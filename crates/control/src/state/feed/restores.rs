@@ -69,7 +69,7 @@ impl State {
                     && seen.runs_of_any(&run.keys).eq(restores.runs_of_any(&run.keys))
             }
             RestoreStep::End(id) => is_whole && restores.run(*id).is_some_and(|it| !it.has_ended),
-            RestoreStep::Forgo => !restores.awaited.is_empty(),
+            RestoreStep::Forgo => restores.guards_any(),
         }
     }
 
@@ -77,12 +77,18 @@ impl State {
         if !self.takes_restore_step(&step) {
             return;
         }
-        self.barrier();
+        let version = self.barrier();
         match step {
             RestoreStep::Begin(run, _) => {
                 if self.map.feed.restores.guard_of_any(&run.keys) < Some(run.guard) {
-                    // The other parts of those prefixes wait too, but nothing replaces them yet.
-                    self.raise_guard(run.keys.prefixes.clone(), run.guard.min(Guard::Foreign));
+                    // A run guards its own keys. Other parts wait too if their past may lie elsewhere.
+                    let (feed, mut foreign) = (&self.map.feed, run.keys.prefixes.clone());
+                    foreign.retain(|prefix| {
+                        let mut known = feed.prefixes().chain(&feed.restores.kept);
+                        run.guard == Guard::Foreign || !known.any(|it| prefix.starts_with(it))
+                    });
+                    self.raise_guard(foreign, run.guard.min(Guard::Foreign));
+                    self.edit_restores(|it| it.guarded = it.guarded.max(version));
                 }
                 self.edit_restores(|it| {
                     it.runs.retain(|other| other.keys != run.keys);
@@ -180,6 +186,21 @@ mod tests {
             let late = Run { id: 2, ..state.map.feed.restores.runs[0].clone() };
             state.restore_step(ending);
             state.restore_step(RestoreStep::Begin(late, seen.into()));
+            assert_eq!(state.map.feed.restores.guard(b"key"), None);
+        }
+    }
+
+    #[test]
+    fn a_run_that_replaces_live_keys_guards_them_until_it_ends_or_is_given_up() {
+        for ending in [RestoreStep::End(1), RestoreStep::Forgo] {
+            let mut state = with_servers(3);
+            state.adopt(Rules::LATEST);
+            state.note_kept(vec![b"k".into()]);
+            begin(&mut state, 1, Guard::Replaced);
+            let restores = &state.map.feed.restores;
+            assert!(restores.awaited.is_empty() && restores.guarded > MapVersion(0));
+            assert_eq!(restores.guard(b"key"), Some(Guard::Replaced));
+            state.restore_step(ending);
             assert_eq!(state.map.feed.restores.guard(b"key"), None);
         }
     }

@@ -11,6 +11,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{FeedProposal, Proposal, SegmentState, Topic};
 
 use super::Log;
+use super::ended_feeds::EndedFeeds;
 use super::streams::Stream;
 use crate::context::Context;
 use crate::pace::Every;
@@ -44,6 +45,14 @@ pub struct Feeder {
     /// Those that the map does not have as [aged](hotshard_map::Feed::aged) yet.
     stretches: Vec<Stretch>,
     ageing: Every,
+    ended: EndedFeeds,
+}
+
+/// Whether a server still had the item's segment [`AGED`] after that moment.
+pub(super) fn has_aged(ctx: &Context, topic: Topic, since: Moment) -> bool {
+    let row = topic.segment.and_then(|id| ctx.map.log_segment(id));
+    let mut replicas = row.iter().flat_map(|row| &row.replicas);
+    replicas.any(|replica| ctx.pool.has_answered(replica.server, since + AGED))
 }
 
 impl Feeder {
@@ -68,13 +77,10 @@ impl Feeder {
             (may_be_listed || feed.items.contains_key(&it.topic))
                 && feed.aged.get(&it.topic) < Some(&it.progress)
         });
-        let aged = self.stretches.iter().filter(|it| {
-            let row = it.topic.segment.and_then(|id| ctx.map.log_segment(id));
-            let mut servers =
-                row.iter().flat_map(|row| &row.replicas).map(|replica| replica.server);
-            it.progress.committed <= committed
-                && servers.any(|id| ctx.pool.has_answered(id, it.ended + AGED))
-        });
+        let aged = self
+            .stretches
+            .iter()
+            .filter(|it| it.progress.committed <= committed && has_aged(ctx, it.topic, it.ended));
         let aged = Vec::from_iter(aged.map(|it| (it.topic, it.progress)));
         if !aged.is_empty() && self.ageing.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Feed(FeedProposal::Aged(aged)));
@@ -138,6 +144,7 @@ impl Log {
 
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
         self.feeder.tell_aged(ctx, self.committed);
+        self.feeder.ended.tell_aged(ctx);
         if let Some(batch) = self.rescue_pages(ctx) {
             self.feeder.noted = self.feeder.noted.max(batch.next());
         }

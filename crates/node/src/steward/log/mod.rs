@@ -9,6 +9,7 @@
 
 mod catch_up;
 pub mod changes;
+mod ended_feeds;
 mod feed;
 mod first_footers;
 mod footers;

@@ -126,7 +126,7 @@ impl WriteStep<'_> {
         let (parts, closed) = ((&mut self.shard.histories, &mut *self.ids), self.log.open_number());
         let (gate, changed) =
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
-        state.changed |= changed;
+        state.changed |= changed && has_place;
         let mut group =
             Group { key: &key, state, gate, may_leave_record, has_place, lost, lacks_slot };
         let queued = self.queue.writes().len();
@@ -192,7 +192,13 @@ impl WriteStep<'_> {
         let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
         replies.reserve(self.queue.writes().len().min(self.most_replies() / MOST_REPLY));
         let (key, may_store) = (group.key, space.has_room() && group.has_place);
-        let waits = |write: &Write| !may_store && space != Space::Full && write.stores();
+        // Under a guard even the delete of an absent key leaves a record.
+        let delete_waits = !group.has_place && self.ctx.map.feed.restores.guard(key).is_some();
+        let waits = |write: &Write| {
+            !may_store
+                && space != Space::Full
+                && (write.stores() || delete_waits && !write.only_reads())
+        };
         // A repeat needs no room. The gate finds those whose ids lie in chunks.
         let has_ids =
             !(group.state.ids.as_bytes().is_empty() || group.state.ids.chunks().are_lost());
@@ -224,7 +230,7 @@ impl WriteStep<'_> {
             let result = match passage {
                 Passage::Refuse(error) => Err(error),
                 _ if !self.has_room_for_reply(&queued, &group.state, bytes) => Err(Error::TryAgain),
-                _ if group.may_leave_record => self.apply(group, queued.write),
+                _ if group.may_leave_record && group.has_place => self.apply(group, queued.write),
                 _ => self.apply_unless_it_leaves_a_record(group, queued.write),
             };
             let work = std::mem::take(&mut group.state.work) + queued.length + large_bytes(&result);
@@ -292,6 +298,7 @@ impl WriteStep<'_> {
         })
     }
 
+    /// Turns a write away if its change could not be logged, for want of room or of a slot.
     fn apply_unless_it_leaves_a_record(
         &self,
         group: &mut Group<'_>,
@@ -299,7 +306,8 @@ impl WriteStep<'_> {
     ) -> Result<Outcome, Error> {
         let before = group.state.clone();
         let result = self.apply(group, write);
-        if before.changed || !group.state.changed || group.state.record(group.key).is_none() {
+        let needs_no_room = before.changed || group.state.record(group.key).is_none();
+        if !group.state.changed || group.has_place && needs_no_room {
             return result;
         }
         group.state = before;
