@@ -50,6 +50,15 @@ fn budgets<const N: usize>(local: &Local) -> [Option<i64>; N] {
     std::array::from_fn(|nth| ask(&mut local.redis(1), &format!("GET budget:{nth}")))
 }
 
+/// A cluster whose ledger died once it had a budget of 1000.
+fn with_dead_ledger() -> Local {
+    let mut local = with_ledger();
+    write(&local, &["SET budget:0 1000"]);
+    tail(&local, "ledger-0", 1);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    local
+}
+
 /// An empty cluster with no ledger. Its folder `old` is that of a ledger which saw these writes.
 fn new_cluster_after(lines: &[&str]) -> Local {
     let old = with_ledger();
@@ -99,10 +108,7 @@ fn deletes_and_expiries_after_the_loss_stand_although_the_ledger_has_not_seen_th
 
 #[test]
 fn a_ledger_that_was_behind_restores_nothing_unless_it_is_told_to() {
-    let mut local = with_ledger();
-    write(&local, &["SET budget:0 1000"]);
-    tail(&local, "ledger-0", 1);
-    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let mut local = with_dead_ledger();
     let store = local.embed();
     let version = store.with_map(|map| map.version).unwrap();
     eventually("the map knows of pages that the ledger lacks", || {
@@ -289,10 +295,7 @@ fn replacing_one_part_leaves_the_other_open() {
 
 #[test]
 fn a_ledger_is_behind_although_the_steward_whose_change_it_missed_died_at_once() {
-    let mut local = with_ledger();
-    write(&local, &["SET budget:0 1000"]);
-    tail(&local, "ledger-0", 1);
-    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let mut local = with_dead_ledger();
     write(&local, &["DEL budget:0"]);
     (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
     (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
