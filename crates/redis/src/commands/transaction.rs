@@ -15,6 +15,8 @@ const ONE_KEY: &str = "MULTI is atomic only when all its commands name one key. 
 const TOO_LONG: &str = "a transaction has at most 10,000 commands, which carry at most 1.25 MiB";
 /// The least that the allocator takes for the bytes of a step or a reply.
 const ALLOCATION: usize = 32;
+/// A list that was made field by field has room for up to this many times its length.
+const GROWTH: usize = 2;
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -25,7 +27,8 @@ pub struct Transaction {
     steps: Vec<Write>,
     replies: Vec<Reply>,
     bytes: usize,
-    reply_bytes: usize,
+    /// The memory that its steps and replies point to.
+    held: usize,
     /// Whether a command was refused, so that none will run.
     is_doomed: bool,
     /// Why, if Redis would have taken it. Some clients show only the reply to `EXEC`.
@@ -35,8 +38,7 @@ pub struct Transaction {
 impl Transaction {
     /// About the memory that it takes, which for short commands is far more than their arguments.
     pub fn bytes(&self) -> usize {
-        self.bytes
-            + self.reply_bytes
+        self.held
             + self.steps.capacity() * (size_of::<Write>() + ALLOCATION)
             + self.replies.capacity() * (size_of::<Reply>() + ALLOCATION)
     }
@@ -46,11 +48,18 @@ impl Transaction {
     }
 
     pub fn add_step(&mut self, step: Write) {
+        self.held += match &step {
+            Write::Put { .. } => step.payload(),
+            Write::SpendFieldsOnce { amounts, .. } => {
+                step.payload() + GROWTH * size_of_val(&amounts[..]) + amounts.len() * ALLOCATION
+            }
+            _ => GROWTH * step.payload(),
+        };
         self.steps.push(step);
     }
 
     pub fn add_reply(&mut self, reply: Reply) {
-        self.reply_bytes += reply.bytes() - size_of::<Reply>();
+        self.held += GROWTH * reply.shape.bytes();
         self.replies.push(reply);
     }
 

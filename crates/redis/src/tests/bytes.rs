@@ -159,3 +159,16 @@ fn an_open_transaction_counts_with_the_memory_of_its_steps() {
     assert_eq!(client.ask("DISCARD"), "+OK");
     rig.until(|rig| (rig.server.stats().buffered_bytes as usize) < COMMANDS);
 }
+
+#[test]
+fn an_open_transaction_counts_the_framing_of_its_fields() {
+    const FIELDS: usize = 400;
+    let rig = Rig::new();
+    let mut client = rig.client();
+    let command = format!("HSET k{}\n", " f v".repeat(FIELDS));
+    client.send(format!("MULTI\n{}", command.repeat(500))).replies(501);
+    rig.until(|rig| {
+        let stats = rig.server.stats();
+        stats.bytes_out > 500 * 9 && stats.buffered_bytes as usize >= 500 * FIELDS * 4
+    });
+}
