@@ -51,3 +51,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-ceiling-and-the-planner](breaking-the-ceiling-and-the-planner.md) | 2027-01-09 | Whether the ceiling on the period and ownership at any rate hold under faults, repair on thin links, and the check of the promises after them. |
 | [checking-the-waking-runner](checking-the-waking-runner.md) | 2027-01-09 | Whether the fault runner is as strict with its cores kept awake. It caught both sabotaged stores, but excuses more of `short_ms` on a busy host. |
 | [counts-of-the-scenarios](counts-of-the-scenarios.md) | 2027-01-09 | How often each of the thin scenarios passed, and which limits are marked as known issues. |
+| [checking-the-changed-tests](checking-the-changed-tests.md) | 2027-01-09 | An independent reading of the changes to tests since 0.4.0, with those that became weaker. |

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::clients::{Batch, Log, Sweep};
 use crate::figures::{Figures, Impairment, Timeline, millis};
-use crate::scenario::Limit;
+use crate::scenario::{KnownIssue, Limit};
 
 /// A process that is silent for 200 ms is suspected, and it may have said nothing for 100 ms
 /// before. So a pause of this length is a fault that the scenario did not plan.
@@ -125,7 +125,7 @@ impl Misses {
         name: &str,
         limit: Limit,
         [value, discounted]: [Option<f64>; 2],
-        known_issue: Option<&str>,
+        known_issue: Option<&KnownIssue>,
     ) {
         let Some(mut miss) = limit.complaint(name, value) else { return };
         if value.is_none() {
@@ -137,9 +137,11 @@ impl Misses {
         if discounted != value {
             miss = format!("{miss}; it is {rest} without the host's pauses");
         }
-        match (limit.complaint(name, discounted), known_issue) {
+        match (limit.complaint(name, discounted), known_issue.filter(|it| rest <= it.up_to)) {
             (None, _) => self.excused.push(miss),
-            (Some(_), Some(page)) => self.expected.push(format!("{miss}; see {page}")),
+            (Some(_), Some(KnownIssue { page, .. })) => {
+                self.expected.push(format!("{miss}; see {page}"))
+            }
             (Some(_), None) => self.late.push(miss),
         }
     }
@@ -207,11 +209,13 @@ mod tests {
     fn a_known_issue_covers_only_a_measured_miss_that_no_pause_accounts_for() {
         let late_excused_expected = |values| {
             let mut misses = Misses::default();
-            misses.judge("ms", Limit { min: None, max: Some(20.0) }, values, Some("bug.md"));
+            let issue = KnownIssue { page: "bug.md".into(), up_to: 100.0 };
+            misses.judge("ms", Limit { min: None, max: Some(20.0) }, values, Some(&issue));
             [misses.late, misses.excused, misses.expected].map(|list| list.len())
         };
         assert_eq!(late_excused_expected([Some(20.0); 2]), [0, 0, 0]);
         assert_eq!(late_excused_expected([None; 2]), [1, 0, 0]);
+        assert_eq!(late_excused_expected([Some(101.0); 2]), [1, 0, 0]);
         assert_eq!(late_excused_expected([Some(30.0), Some(20.0)]), [0, 1, 0]);
         assert_eq!(late_excused_expected([Some(30.0), Some(21.0)]), [0, 0, 1]);
     }

@@ -18,7 +18,7 @@ use crate::clients::{self, Clients, Log, Site, Workload};
 use crate::discount::{Misses, Pauses};
 use crate::figures::{Figures, Timeline};
 use crate::host::Watch;
-use crate::scenario::{Limit, Scenario};
+use crate::scenario::{KnownIssue, Limit, Scenario};
 use crate::script::Script;
 use crate::stage::{Monitor, Stage};
 
@@ -207,7 +207,7 @@ impl Run {
         log: &Log,
         require: &BTreeMap<String, Limit>,
         timing: &BTreeMap<String, Limit>,
-        known_issues: &BTreeMap<String, String>,
+        known_issues: &BTreeMap<String, KnownIssue>,
     ) {
         let report = check(&log.history, self.wall_step);
         for figures in self.discounted.iter_mut().chain([&mut self.figures]) {
@@ -224,7 +224,7 @@ impl Run {
         }
         for (name, limit) in limits(&TIMING, timing) {
             let values = [self.figures.get(name), self.discounted(name)];
-            self.timing.judge(name, limit, values, known_issues.get(name).map(String::as_str));
+            self.timing.judge(name, limit, values, known_issues.get(name));
         }
     }
 }

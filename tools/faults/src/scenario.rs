@@ -36,9 +36,18 @@ pub struct Scenario {
     /// Limits on the median of a figure over all runs. They count as timing.
     #[serde(default)]
     pub median: BTreeMap<String, Limit>,
-    /// Those of the `timing` limits that an open bug breaks at times, each with the bug's page in the repository.
+    /// Those of the `timing` limits that an open bug breaks at times.
     #[serde(default)]
-    pub known_issues: BTreeMap<String, String>,
+    pub known_issues: BTreeMap<String, KnownIssue>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KnownIssue {
+    /// The bug's page in the repository.
+    pub page: String,
+    /// A figure above this is more than the bug explains.
+    pub up_to: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -231,7 +240,8 @@ mod tests {
     #[test]
     fn only_a_limit_on_time_can_have_a_known_issue() {
         let parses = |table| {
-            let text = "about = ''\nsteps = []\nknown_issues.unknown = 'bug.md'";
+            let text =
+                "about = ''\nsteps = []\nknown_issues.unknown = { page = 'bug.md', up_to = 1 }";
             Scenario::parse("", &format!("{text}\n{table}.unknown.max = 0")).is_ok()
         };
         assert_eq!(["timing", "require", "median"].map(parses), [true, false, false]);

@@ -110,7 +110,8 @@ fn no_pause_excuses_any_other_miss() {
 #[test]
 fn a_known_issue_passes_only_if_that_is_asked_for_and_covers_no_other_limit() {
     const EXPECT: &[&str] = &["--expect-known-issues", "--excuse-pauses"];
-    const MARKED: &str = "timing.operations.max = 1\nknown_issues.operations = 'bug.md'";
+    const MARKED: &str =
+        "timing.operations.max = 1\nknown_issues.operations = { page = 'bug.md', up_to = inf }";
     for (flags, other, passes) in [
         (EXPECT, "timing.longest_request_ms = {}", true),
         (EXCUSE, "", false),

@@ -50,17 +50,14 @@ fn a_roll_that_waits_for_the_status_check_loses_nothing() {
 #[test]
 fn the_check_fails_from_the_moment_that_any_process_stops() {
     let local = Local::start();
-    let nodes = local.cluster.manifest().of(Role::Node).count();
     for role in [Role::MemoryServer, Role::Coordinator, Role::Node] {
         eventually("all is well", || passes_check(&local));
         local.cluster.signal(role, 1, Signal::STOP).unwrap();
         let check = local.command("status --check --json").output().unwrap();
         let status: Value = serde_json::from_slice(&check.stdout).unwrap();
-        // A check that is slow to start may find the node evicted, and its shards recovered.
-        let is_over = role == Role::Node && status["nodes"] == nodes - 1;
-        assert!(status["healthy"] == false || is_over, "{role}: {status}");
+        assert!(status["healthy"] == false, "{role}: {status}");
         assert_eq!(status["healthy"], check.status.success());
-        assert!(is_over || String::from_utf8(check.stderr).unwrap().contains("not healthy"));
+        assert!(String::from_utf8(check.stderr).unwrap().contains("not healthy"));
         local.cluster.signal(role, 1, Signal::CONT).unwrap();
     }
 }

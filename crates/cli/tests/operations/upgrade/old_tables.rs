@@ -95,7 +95,8 @@ fn with_a_wiped_spend(release: Release, segments: usize) -> Option<(Local, usize
 /// Without a footer, zeros over the end of a log look like its end.
 pub fn one_replica_of_a_log_without_footers_is_not_believed(release: Release) {
     assert_eq!(budget_after_a_wiped_spend(release, true), Some(900));
-    assert!(budget_after_a_wiped_spend(release, false).is_some(), "an acceptance keeps the key");
+    let accepted = budget_after_a_wiped_spend(release, false);
+    assert!(matches!(accepted, Some(900 | 1000)), "an acceptance left {accepted:?}");
 }
 
 /// A known issue. The pool's bytes are just those of one in which the spend was never made.
