@@ -74,5 +74,5 @@ But a mark passes a miss of any size, so it also hides a new bug. A second, unma
 
 ## What was done about it
 
-Each mark now has a ceiling, above which the miss fails CI: 2.5 s for a request, 100 ms for a hot write, 20 ms for a p99, and 15% for late keys. The test of `status --check` lost its excuse for an evicted node,
+Each mark in CI now has a ceiling, above which the miss fails CI: 2.5 s for a request, 100 ms for a hot write, 20 ms for a p99, and 15% for late keys. The test of `status --check` lost its excuse for an evicted node,
 and the accepted log may give only 900 or 1000. The other findings stand.

@@ -231,7 +231,7 @@ mod tests {
     fn every_known_issue_has_its_page() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         for scenario in Scenario::built_in().unwrap() {
-            for page in scenario.known_issues.values() {
+            for KnownIssue { page, .. } in scenario.known_issues.values() {
                 assert!(root.join(page).is_file(), "{} names {page}", scenario.name);
             }
         }
