@@ -18,7 +18,7 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [node-away-fills-pool](node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. Partly replaced by [departed-nodes-keep-room](departed-nodes-keep-room.md). |
 | [racks-fill-after-a-death](racks-fill-after-a-death.md) | 2027-01-09 | With racks, a dead server left a pool full that had room. |
 | [repair-starves-behind-puts](repair-starves-behind-puts.md) | 2027-01-09 | Repair starved while puts outran the cleaner. |
-| [repeats-wait-for-room](repeats-wait-for-room.md) | 2027-01-09 | A repeat was refused in a pool that was short of room. |
+| [repeats-wait-for-room](repeats-wait-for-room.md) | 2027-01-09 | A repeat is refused in a pool that is short of room. Still open. |
 | [restore-does-not-fit](restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
 | [room-after-loss](room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [room-comes-back-late](room-comes-back-late.md) | 2027-01-09 | A pool with room refused new keys. |

@@ -1,17 +1,30 @@
-# A repeat was refused in a pool that was short of room
+# A repeat is refused in a pool that is short of room
 
 Date: 2027-01-09
 
-**Found by** CI.
+**Found by** CI. It is **still open**.
 
-**How it showed.** `a_pool_that_takes_no_more_keys_comes_through` failed now and then with "a repeat is refused". We did not reproduce it before the fix.
+**How it showed.** `a_pool_that_takes_no_more_keys_comes_through` failed with "a repeat is refused", once on an idle machine. Its first repeats after the upgrade got `TRYAGAIN`.
 
-**Cause.** A `Full` pool answered repeats, but in a `Tight` one they waited like any put. New nodes and converted tables both make such a pool tight. This is read from the code, since we have no trace of a failed run.
+**Cause.** A pool at its limit turns `Tight` for a while after an upgrade. `Origin::start_round` then holds back every write that may store, and only a steward can tell a repeat from a new spend.
+We traced ten runs on starved cores, and two failed:
 
-**Fix.** A repeat needs no room, and is answered in any state. A table is converted only if that leaves each steward a free segment above the reserve, and the cleaner makes that room.
+| Repeats refused | Where |
+|---|---|
+| 500 | `Origin::expire`, at their deadline, with the pool still tight |
+| 245 | `Writing::send`, as the pool had room again. They had waited 1.1 s, and a write is not sent with under 1 s left after an eviction or in saturation. |
 
-**Tests.** The test above, which **still fails** on crowded cores. After this change, five runs at once on four busy cores failed 11 times in 30. The eight that we read had the same message, at the first repeats after the upgrade, and `status` showed no problem afterwards. So there is another cause, which we have not found. Later, on a quieter machine, five runs at once all passed, both with and without this change. No test covers a repeat in a tight pool alone.
+In all six failures that we timed, every repeat had its first reply within another 2 s. We did not trace whether new nodes' segments or converted tables take the room.
 
-**Cost.** Conversions can wait for cleaning.
+**A first attempt** (landed in c1fb3f60) was made from the code alone. A steward answers a repeat in a tight pool too, and a table is converted only if that leaves each steward a free segment above the reserve.
+Both stay, at the cost that conversions can wait for cleaning. But these repeats never reach a steward, and five runs at once on four busy cores then failed 11 times in 30.
 
-**Left.** In a pool of 0.3.0 that was loaded to its limit, puts still got `TRYAGAIN` for about 4 s after the upgrade, on crowded cores, both before and after this change.
+**A wrong guess.** We next suspected that the steward's log had no credit. Its stalls were short, and as common in the runs that passed.
+
+**Not tried.** Origins could let writes with ids through. Every new spend would then wait at its steward, where a failure leaves it in doubt, and take the cleaner's time.
+A cure needs a request that only asks whether an id is known, which a steward answers without its log.
+
+**Tests.** `a_spend_that_may_be_a_repeat_starts_however_little_room_there_is` shows the cause in every run, and is expected to fail.
+
+The upgrade test now expects `TRYAGAIN` at times in its two rounds of repeats in the full pool. The second follows a restart of all nodes, and was refused in 1 of 10 starved runs, which we did not trace.
+Any other error fails the test, all repeats must be answered in the end, and none may be refused once there is room. It also compares the answered repeats of a pipeline that is partly refused, which it did not before.

@@ -138,7 +138,7 @@ impl Origin {
 #[cfg(test)]
 mod tests {
     use hotshard_format::peer::Message;
-    use hotshard_format::write::Write;
+    use hotshard_format::write::{Write, WriteId};
 
     use super::*;
     use crate::channel::pool::Pool;
@@ -154,6 +154,20 @@ mod tests {
             origin.submit(ctx, Ticket(0), job, ctx.now + Duration::from_millis(left), true);
             origin.start_round(ctx, false);
             assert_eq!(origin.is_idle(), is_refused);
+        }
+    }
+
+    /// A known issue. A repeat needs no room, but only its steward can tell that it is one.
+    #[test]
+    #[should_panic(expected = "it waits with the puts in a Tight pool")]
+    fn a_spend_that_may_be_a_repeat_starts_however_little_room_there_is() {
+        for space in [Space::Crowded, Space::Full, Space::Tight] {
+            let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
+            ctx.map.globals.space = space;
+            let write = Write::SpendOnce { amount: 1, id: WriteId::new("id").unwrap() };
+            let job = Job::Write { key: b"key".into(), write };
+            origin.submit(ctx, Ticket(0), job, Moment::NEVER, true);
+            assert!(origin.start_round(ctx, false), "it waits with the puts in a {space:?} pool");
         }
     }
 

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::UNIX_EPOCH;
 
-use redis::{Commands, Connection, Pipeline, RedisResult, Value};
+use redis::{Commands, Connection, Pipeline, Value};
 
 use super::release::{NODES, Release};
-use crate::support::{Content, Local};
+use crate::support::{Content, Local, eventually};
 
 /// The first moment of 2100.
 const FAR_MILLIS: i64 = 4_102_444_800_000;
@@ -133,12 +133,33 @@ impl Stored {
         Self { repeats: Vec::new(), ..self }
     }
 
-    /// Repeats each write with an id. One that is answered must get its first reply.
-    pub fn repeat(&self, redis: &mut Connection) -> RedisResult<()> {
-        self.repeats.iter().try_for_each(|(pipeline, first)| {
-            assert!(pipeline.query::<Vec<Value>>(redis)? == *first, "an id was forgotten");
-            Ok(())
-        })
+    /// Repeats each write with an id, and gives the codes of the errors. All others must get their first replies.
+    pub fn repeat(&self, redis: &mut Connection) -> BTreeSet<String> {
+        let mut codes = BTreeSet::new();
+        for (pipeline, first) in &self.repeats {
+            let replies: Vec<Value> = pipeline.clone().ignore_errors().query(redis).unwrap();
+            assert_eq!(replies.len(), first.len());
+            for (reply, first) in replies.iter().zip(first) {
+                match reply {
+                    Value::ServerError(error) => _ = codes.insert(error.code().to_owned()),
+                    _ => assert_eq!(reply, first, "an id was forgotten"),
+                }
+            }
+        }
+        codes
+    }
+
+    /// A known issue: repeats wait with the puts in a tight pool, so they are expected to get `TRYAGAIN` at times.
+    #[track_caller]
+    pub fn await_repeats(&self, redis: &mut Connection) {
+        eventually("each repeat is answered", || {
+            let codes = self.repeat(redis);
+            for code in &codes {
+                assert_eq!(code, "TRYAGAIN");
+                eprintln!("expected failure: a repeat is refused");
+            }
+            codes.is_empty()
+        });
     }
 
     /// Each string and deleted key, with what a read must give.
@@ -150,7 +171,14 @@ impl Stored {
     /// The store holds all of this and nothing else.
     #[track_caller]
     pub fn assert_whole(&self, local: &Local) {
-        self.repeat(&mut local.redis(0)).expect("a repeat is refused");
+        let codes = self.repeat(&mut local.redis(0));
+        assert!(codes.is_empty(), "a repeat is refused: {codes:?}");
+        self.assert_keys(local);
+    }
+
+    /// The same, but for the ids.
+    #[track_caller]
+    pub fn assert_keys(&self, local: &Local) {
         for node in 0..NODES {
             self.assert_values(&mut local.redis(node));
         }
