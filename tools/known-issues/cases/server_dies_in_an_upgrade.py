@@ -5,21 +5,14 @@ Right: every key is served from the replicas that are left, and new ones are tak
 
 import rig
 from connection import Connection
-from upgrade import from_old_release
+from upgrade import from_old_release, upgrade
 
 
 def case(control: bool) -> tuple[bool, str]:
     keys = [f"key:{i}" for i in range(500)]
     with from_old_release(rig.Cluster(nodes=2, memory="128MiB")) as c:
-        upgraded = [*c.nodes, *c.coordinators]
         Connection(c.nodes[0]).surely(("SET", key, "v") for key in keys)
-        for process in upgraded:
-            process.kill()
-        if not control:
-            c.servers[0].kill()
-        for process in reversed(upgraded):
-            process.start()
-        rig.need(c.wait(lambda s: s.get("nodes") == 2 and s["evictions"] >= 2, 30), "the new release did not start")
+        upgrade(c, dying=[] if control else c.servers[:1])
         rig.sleep(6)
         refused = len(keys) - Connection(c.nodes[0]).many(("GET", key) for key in keys).count(b"v")
         untaken = len(keys) - Connection(c.nodes[0]).many(("SETNX", f"new:{key}", "v") for key in keys).count(1)

@@ -2,7 +2,7 @@
 
 import os
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import rig
 
@@ -58,6 +58,14 @@ class Connection:
             if any(isinstance(replies[i], Refused) for i in left):
                 rig.sleep(0.05)
         return replies
+
+    def fill(self, command: Callable[[int], tuple], step: int, seconds: float = 120) -> int:
+        """Sends numbered commands, `step` at a time, until one gets OOM or the time is up. Says how many were sent."""
+        count, end, replies = 0, rig.now() + seconds, []
+        while rig.now() < end and not any(str(reply).startswith("OOM") for reply in replies):
+            replies = self.many(map(command, range(count, count + step)))
+            count += step
+        return count
 
 
 def load(cluster: rig.Cluster, rows: Iterable[tuple]) -> None:

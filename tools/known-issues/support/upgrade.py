@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import rig
 
@@ -20,3 +20,13 @@ def from_old_release(c: rig.Cluster) -> Iterator[rig.Cluster]:
         yield c
     finally:
         c.__exit__()
+
+
+def upgrade(c: rig.Cluster, dying: Sequence[rig.Process] = ()) -> None:
+    """Replaces the nodes and coordinators. The `dying` processes end with them, and stay down."""
+    upgraded, nodes = [*c.nodes, *c.coordinators], len(c.nodes)
+    for process in [*upgraded, *dying]:
+        process.kill()
+    for process in reversed(upgraded):
+        process.start()
+    rig.need(c.wait(lambda s: s.get("nodes") == nodes and s["evictions"] >= nodes, 30), "the new release did not start")
