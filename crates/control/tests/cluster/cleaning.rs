@@ -428,6 +428,25 @@ fn a_large_table_is_repaired_if_there_is_room_for_its_missing_replica() {
     }
 }
 
+/// A known issue: the log that is kept for stale tables leaves no run for their replicas, and fills the pool.
+#[test]
+#[should_panic(expected = "puts have stopped")]
+fn fast_puts_go_on_while_the_server_of_large_tables_stays_down() {
+    for seed in [3, 6, 7, 13, 17] {
+        let mut cluster = mostly_tables(seed, 100);
+        cluster.world.records.put_rate = 3000.0;
+        cluster.run(ms(20_000));
+        assert_eq!(cluster.status().warnings, [""; 0]);
+        cluster.world.servers[seed as usize % 4].answers = false;
+        cluster.run(ms(40_000));
+        let has_room_within_a_minute = (0..6000).any(|_| {
+            cluster.run(ms(10));
+            cluster.map().globals.space.has_room()
+        });
+        assert!(has_room_within_a_minute, "puts have stopped in seed {seed}");
+    }
+}
+
 #[test]
 fn status_warns_if_a_large_table_could_not_be_repaired() {
     let mut cluster = mostly_tables(1, 40);
