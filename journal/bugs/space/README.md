@@ -26,3 +26,4 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [tables-took-the-reserve](tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
 | [tables-without-a-place](tables-without-a-place.md) | 2027-01-09 | A cluster never formed and did not say why. |
 | [tombstones-take-the-reserve](tombstones-take-the-reserve.md) | 2027-01-09 | Tombstones took the last room, and all writes stopped. |
+| [expired-fields-keep-a-pool-full](expired-fields-keep-a-pool-full.md) | 2027-01-09 | Open: after a server is lost, expired fields can keep the pool full. |
