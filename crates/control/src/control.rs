@@ -203,7 +203,7 @@ impl Control {
         self.feed.renewed(link, renewal);
         if let Some(id) = renewal.member.filter(|_| renewal.cluster == state.map.settings.cluster) {
             let sent_after = (renewal.echo - Moment::default()).min(now.moment - leases.started);
-            roll.renewed(id, link, leases.started + sent_after, now.moment);
+            roll.renewed(id, link, leases.started + sent_after);
         }
         let granted = self.feed.follows(link, &state.map)
             && leases.renew(link, renewal, &state.map, (now.moment, clock.at(now.moment)));

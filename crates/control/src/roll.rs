@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_format::time::{LEASE, Moment};
-use hotshard_map::{Applicant, Map, MemberState};
+use hotshard_format::time::{LEASE, Moment, less_drift};
+use hotshard_map::{Applicant, Map, MemberState, REDIAL_AFTER};
 
 use crate::LinkId;
 
@@ -30,7 +30,6 @@ struct Life {
 #[derive(Clone, Copy, Debug)]
 struct Contact {
     link: LinkId,
-    came: Moment,
     /// It was sent after this.
     sent_after: Moment,
     /// When the node's end closed that link.
@@ -67,20 +66,22 @@ impl Roll {
         });
     }
 
-    pub fn renewed(&mut self, id: Incarnation, link: LinkId, sent_after: Moment, now: Moment) {
+    pub fn renewed(&mut self, id: Incarnation, link: LinkId, sent_after: Moment) {
         let Some(life) = self.lives.get_mut(&id) else { return };
         // A link that heals may deliver old renewals after those on a newer one.
         if life.contact.is_none_or(|last| last.link == link || last.sent_after <= sent_after) {
-            life.contact = Some(Contact { link, came: now, sent_after, hung_up: None });
+            life.contact = Some(Contact { link, sent_after, hung_up: None });
         }
         if life.state == MemberState::Active && life.left.is_none() {
             life.active = life.active.max(sent_after);
         }
     }
 
+    /// A node that runs also closes a link, if that has long been silent. Renewals can wait in a cut link and arrive
+    /// with the close, so only the time of their sending tells the two apart.
     pub fn closed(&mut self, link: LinkId, now: Moment) {
         for contact in self.lives.values_mut().filter_map(|life| life.contact.as_mut()) {
-            if contact.link == link && now - contact.came < LINK_SILENCE - LEASE {
+            if contact.link == link && now - contact.sent_after < less_drift(REDIAL_AFTER) {
                 contact.hung_up.get_or_insert(now);
             }
         }
@@ -99,9 +100,9 @@ impl Roll {
         let is_same =
             nonces.take((newest.0 - id.0) as usize + 1).any(|it| it == life.applicant.nonce);
         let has_ended = |contact: Contact| {
-            // One that wakes from a pause closes its links itself, and needs time to join again.
+            // One whose link broke in a pause or cut needs time to join again.
             let patience =
-                |at| if at - contact.came < LEASE { Duration::ZERO } else { LINK_SILENCE };
+                |at| if at - contact.sent_after < LEASE { Duration::ZERO } else { LINK_SILENCE };
             contact.hung_up.is_some_and(|at| now - at >= patience(at))
         };
         is_same && !life.contact.is_some_and(has_ended)

@@ -13,6 +13,8 @@ use crate::{Applicant, Counters, Deltas, PackedMap, Placement, Proposal};
 pub const PING: Duration = Duration::from_millis(200);
 /// A link that has carried nothing for this long may be cut. It has missed a ping, or four renewals.
 pub const SUSPECT: Duration = PING.saturating_mul(2);
+/// A node closes its link to a coordinator after this much silence, and dials again.
+pub const REDIAL_AFTER: Duration = Duration::from_secs(2);
 
 /// From a node. `Renew`, `Reach`, `Survey` and `Grown` go to every coordinator, the rest to those that
 /// say they lead.

@@ -40,8 +40,16 @@ Five ran at once on four busy cores. With pauses, a random process was stopped f
 |---|---|---|
 | The first fix | 30 of 30 passed | 28 of 30 |
 | With the heir's report | 30 of 30 | 24 of 30 |
+| With the refusal by the map | Not run | 29 of 30 |
 
-The last batch had so little CPU that healthy nodes were evicted and the lead kept changing. Four of its failures were that refusal. In one the first puts got `TRYAGAIN`, and in one `drain` did not find its node listed.
+That makes 60 of 60 without pauses. The second batch with pauses had so little CPU that healthy nodes were evicted and the lead kept changing. Four of its failures were that refusal. In one the first puts got `TRYAGAIN`, and in one `drain` did not find its node listed.
+
+## The test's own fault
+
+In the one failure of the third batch the refusal was right, since no last index existed. The map showed the two kills 360 ms apart, and meanwhile the stewards wrote every table to the third server.
+A gap of 400 ms or 1 s between the kills gave the same failure, with all 64 tables on that server.
+
+The test now keeps the third server paused until the map shows both losses. Its checks are the same. Pausing it only during the kills was not enough, and failed with the gap of 1 s.
 
 ## What it costs
 

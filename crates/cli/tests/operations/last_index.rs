@@ -32,7 +32,11 @@ fn last_indexes_pass_from_node_to_node_and_the_last_node_waits() {
     let mut local = Local::start();
     let content = local.fill(3000);
     let bidder = local.embed();
+    // Or else the third server could get every table between the two losses, and no index would be the last.
+    local.cluster.signal(Role::MemoryServer, 2, Signal::STOP).unwrap();
     (0..2).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    eventually("the map shows none", || local.json("status")["memory_servers"] == 0);
+    local.cluster.signal(Role::MemoryServer, 2, Signal::CONT).unwrap();
     // Or else repair would begin, and its writes would wait for a second server.
     eventually("the map shows both", || local.json("status")["memory_servers"] == 1);
     for nth in 0..2 {
@@ -137,6 +141,28 @@ fn a_node_stays_while_the_last_server_is_paused_and_stops_once_that_has_ended() 
 
     (0..3).for_each(|nth| local.cluster.kill(Role::Coordinator, nth).unwrap());
     signal_last(&local, Signal::KILL);
+    assert_ends(&mut local, 0);
+}
+
+/// To the node, paused servers and coordinators are like a cut, behind which any server may have been lost.
+#[test]
+fn a_node_stays_while_the_whole_cluster_is_silent_and_stops_once_that_has_ended() {
+    let mut local = small(1);
+    local.fill(300);
+    let signal_others = |local: &Local, signal| {
+        for role in [Role::Coordinator, Role::MemoryServer] {
+            (0..3).for_each(|nth| local.cluster.signal(role, nth, signal).unwrap());
+        }
+    };
+    signal_others(&local, Signal::STOP);
+    assert_eq!(local.cluster.wait_exit(Role::Node, 0, Duration::from_secs(3)), None);
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    let log = local.cluster.process(Role::Node, 0).log.clone();
+    eventually("it says why it stays", || {
+        fs::read_to_string(&log).unwrap().contains("holds the last index")
+    });
+    assert_eq!(local.cluster.wait_exit(Role::Node, 0, Duration::from_secs(12)), None);
+    signal_others(&local, Signal::KILL);
     assert_ends(&mut local, 0);
 }
 

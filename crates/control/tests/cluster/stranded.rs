@@ -1,19 +1,25 @@
 //! A node falls silent while it has the last index of some shards.
 
 use hotshard_control::{LinkId, Progress, Refusal, Request};
-use hotshard_map::{BequestKind, Proposal, ToCoordinator};
+use hotshard_map::{BequestKind, Proposal, Renewal, ToCoordinator};
 
 use crate::model::{Cluster, Node, Shape, ms};
 use crate::operators::accept_loss;
 
-/// The whole pool has restarted, and the first node has stopped. It `hangs_up` if its process has ended.
-fn after_an_eviction(hangs_up: bool) -> Cluster {
+/// The whole pool has restarted, and the first node has just stopped.
+fn with_a_silent_node() -> Cluster {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.run(ms(500));
     cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
     cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
     cluster.within(ms(3000), |it| it.status().memory_servers == 0);
     cluster.nodes[0].running = false;
+    cluster
+}
+
+/// Long after that. The node `hangs_up` if its process has ended.
+fn after_an_eviction(hangs_up: bool) -> Cluster {
+    let mut cluster = with_a_silent_node();
     if hangs_up {
         let now = cluster.now;
         cluster.control().ended(LinkId(0), now);
@@ -44,6 +50,24 @@ fn a_node_that_has_ended_or_restarted_is_not_waited_for() {
     cluster.nodes[0] = Node::new(0, u64::MAX);
     cluster.nodes[0].applicant.as_mut().unwrap().nonce = 77;
     cluster.within(ms(1000), |it| it.map().index_holders().is_empty());
+}
+
+/// A node closes a link that is cut. If that heals, its old renewals arrive together with the close.
+#[test]
+fn a_link_that_was_closed_in_a_cut_does_not_show_that_its_node_has_ended() {
+    let mut cluster = with_a_silent_node();
+    let (member, sent) = (cluster.nodes[0].id, cluster.now.moment);
+    let echo = cluster.nodes[0].echoes[0];
+    let renewal = Renewal { member, sent, echo, ..Renewal::default() };
+    let renewal = Renewal { cluster: cluster.map().settings.cluster, ..renewal };
+    cluster.run(ms(3000));
+    let now = cluster.now;
+    cluster.control().received(LinkId(0), ToCoordinator::Renew(renewal), now);
+    cluster.control().ended(LinkId(0), now);
+    for wait in [100, 70_000] {
+        cluster.run(ms(wait));
+        assert!(!cluster.map().index_holders().is_empty(), "after {wait} ms");
+    }
 }
 
 #[test]

@@ -6,15 +6,13 @@ use std::time::Duration;
 use hotshard_format::encoding::append;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
-use hotshard_map::{Applicant, Grant, Reach, Renewal, SUSPECT, ToCoordinator};
+use hotshard_map::{Applicant, Grant, REDIAL_AFTER, Reach, Renewal, SUSPECT, ToCoordinator};
 use hotshard_wire::{Identity, frame};
 
 use crate::channel::dial::{Dial, Links};
 use crate::pace::Every;
 use crate::{Io, LinkId};
 
-/// A link that has been silent for this long is dialled again.
-const SILENCE: Duration = Duration::from_secs(2);
 /// A node in a long turn repeats its last renewal this often, and for this long. After that it is too slow
 /// to answer a write in time, and is better evicted.
 const REPEATS: (Duration, Duration) = (Duration::from_millis(125), LEASE.saturating_mul(2));
@@ -116,7 +114,7 @@ impl Coordinators {
     fn is_astray(&self, which: usize, now: Moment) -> bool {
         self.all[which].named.is_some_and(|(name, since)| {
             let same = self.all.iter().filter(|one| one.named.is_some_and(|(it, _)| it == name));
-            name.1 != which as u64 && now - since > SILENCE && same.count() > 1
+            name.1 != which as u64 && now - since > REDIAL_AFTER && same.count() > 1
         })
     }
 
@@ -225,7 +223,7 @@ impl Coordinators {
                 coordinator.dial.poll(now, &coordinator.address, local, links, io);
                 continue;
             };
-            if now - coordinator.heard > SILENCE || is_astray {
+            if now - coordinator.heard > REDIAL_AFTER || is_astray {
                 self.close(which, now, links);
                 continue;
             }

@@ -86,10 +86,10 @@ fn misses_tables(ctx: &Context, id: ShardId) -> bool {
 }
 
 /// Whether an index may be worth saving. Once a loss `is_seen`, any server that has not ended may come back with
-/// records. Until then, a node that reaches no server at all is most likely the one that is cut off.
+/// records. A node that is cut off sees no loss, so even without one, only refusals count as the pool's end.
 fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
     ctx.map.servers.iter().any(|(&id, row)| match is_seen {
         true => !ctx.pool.has_ended(id),
-        false => row.up && ctx.pool.is_ready(id),
+        false => row.up && !ctx.pool.refuses(id),
     })
 }

@@ -49,7 +49,7 @@ pub struct Node {
     pub whole_maps: u32,
     nth: usize,
     grants: [Moment; COORDINATORS],
-    echoes: [Moment; COORDINATORS],
+    pub echoes: [Moment; COORDINATORS],
     leaders: [bool; COORDINATORS],
     /// By the model's server, when it was last heard.
     heard: Vec<Moment>,

@@ -393,6 +393,11 @@ impl<T: Token> Pool<T> {
         self.servers.iter_mut().for_each(|server| server.dial.note_refusal(link));
     }
 
+    /// Whether the server's address refuses connections, or leads to another process.
+    pub fn refuses(&self, id: ServerId) -> bool {
+        self.position(id).is_some_and(|at| self.servers[at].dial.is_refused())
+    }
+
     /// Whether the server's process is seen to have ended. Silence never shows that, and refused
     /// connections alone do not, since a firewall may be what refuses them.
     pub fn has_ended(&self, id: ServerId) -> bool {
