@@ -24,3 +24,8 @@ Such a node now stays unless every server that its map shows as up refuses conne
 
 - A steward that is cut off, or whose cluster's hosts are switched off, needs a second signal even if nothing is lost. Dropping such a `Store` can take 10 s.
 - If a firewall makes the cut by refusing connections to every server, the node still stops.
+
+## A rule that the fix hid
+
+With the fix, `sabotage::rejoin_to_bequeath` searched for four minutes and found no failing run, since a cut-off node now stayed even with that rule off.
+Staying through a cut is part of joining again to hand indexes on, so the rule's switch now covers both.

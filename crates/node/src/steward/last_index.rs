@@ -90,6 +90,7 @@ fn misses_tables(ctx: &Context, id: ShardId) -> bool {
 fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
     ctx.map.servers.iter().any(|(&id, row)| match is_seen {
         true => !ctx.pool.has_ended(id),
+        false if !upheld(Rule::RejoinToBequeath) => row.up && ctx.pool.is_ready(id),
         false => row.up && !ctx.pool.refuses(id),
     })
 }
