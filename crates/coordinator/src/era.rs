@@ -3,11 +3,14 @@
 //!
 //! A replaced minority is refused by the others. A replaced majority needs nobody else, and cannot
 //! tell its replacement from an outage of the rest. So each newcomer raises the *era*, and every
-//! coordinator marks the era in the memory servers. A coordinator serves nodes only while:
+//! coordinator marks the era in the memory servers. A coordinator grants leases only while:
 //!
 //! - no server has shown it a later era than its own, and
-//! - within [`ASSURANCE`], either every other coordinator has confirmed it or at least half of the
-//!   servers have shown no later era. Nodes read them for a coordinator that is cut from the pool.
+//! - within [`ASSURANCE`], at least half of the servers have shown no later era. Nodes and the other
+//!   coordinators read them for one that is cut from the pool.
+//!
+//! The word of all the others is not enough for a lease, since copies of all their folders may run
+//! elsewhere. It is enough to keep the members and send them the map, so that no index is lost.
 //!
 //! Newcomers that are a majority mark more than half of the servers, and then wait until the
 //! assurance and the leases of those before them have run out. A server that is down and holds
@@ -35,8 +38,8 @@ use crate::{Phase, seat, takeover};
 const ASSURANCE: Duration = Duration::from_secs(3);
 /// How long after an era is marked the leases of those that it shuts out may last.
 pub const LAST_LEASES: Duration = ASSURANCE.saturating_add(LEASE);
-/// The pause between rounds of visits while the other coordinators' word is enough, and otherwise.
-const PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(200));
+/// The pause between rounds of visits while all the other coordinators answer, and otherwise.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
 
 /// Why a coordinator serves no node.
@@ -173,10 +176,17 @@ impl Watch {
 /// Whether its assurance is ageing, so that nodes should read the pool for it.
 pub fn needs_help(shared: &Shared, now: Moment) -> bool {
     let known = shared.era.known.lock();
-    let assured = known.visited.max(shared.roster.assured(now));
-    // All the others may confirm it and still have been replaced together, by copies of their folders.
-    let is_blind = known.visited.is_none_or(|at| now - at > PAUSE.0 + PAUSE.1);
-    known.has_pool() && (is_blind || assured.is_none_or(|at| now - at > ASSURANCE / 3))
+    known.has_pool() && known.visited.is_none_or(|at| now - at > ASSURANCE / 3)
+}
+
+fn is_recent(assured: Option<Moment>, now: Moment) -> bool {
+    assured.is_some_and(|at| now - at < less_drift(ASSURANCE))
+}
+
+/// Whether the pool itself has lately shown that nobody has taken over, which every lease needs.
+pub fn may_grant(shared: &Shared, now: Moment) -> bool {
+    let known = shared.era.known.lock();
+    !known.has_pool() || is_recent(known.visited.max(shared.roster.assured_by_pool()), now)
 }
 
 /// Whether these coordinators could go on without the word of all the others.
@@ -193,8 +203,7 @@ pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
         true => shared.roster.assured_by_pool(),
         false => shared.roster.assured(now),
     };
-    let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < less_drift(ASSURANCE));
-    let assured = || known.consulted && is_recent(known.visited.max(by_others));
+    let assured = || known.consulted && is_recent(known.visited.max(by_others), now);
     if known.marked > era {
         Some(Doubt::Outdated)
     } else if takeover.is_refused_by(known.furthest) {

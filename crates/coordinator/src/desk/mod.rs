@@ -286,7 +286,8 @@ impl Desk {
             _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind)) => {}
             Output::Send(id, ToNode::Grant(grant)) => {
                 self.links.entry(id).and_modify(|link| link.refused = None);
-                let grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
+                let mut grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
+                grant.lease_from.take_if(|_| !era::may_grant(&self.shared, now.moment));
                 self.shared.monitor.edit().counters.leases_granted +=
                     u64::from(grant.lease_from.is_some());
                 self.send(id, &ToNode::Grant(grant));
