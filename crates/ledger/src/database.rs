@@ -50,6 +50,19 @@ pub fn open(path: &Path) -> Result<Connection> {
     open().with_context(|| format!("cannot open {}", path.display()))
 }
 
+/// Opens a database as it is now, with an index of its log that is this connection's own. The writer knows nothing
+/// of it, and may overwrite any page.
+pub fn open_unlocked(path: &Path) -> Result<Connection> {
+    let open = || {
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let database = Connection::open_with_flags_and_vfs(path, flags, "unix-none")?;
+        database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        database.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+        check_format(database)
+    };
+    open().with_context(|| format!("cannot open {}", path.display()))
+}
+
 fn format_of(database: &Connection) -> Result<u32> {
     Ok(database.query_row("PRAGMA user_version", [], |row| row.get(0))?)
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hotshard_format::feed::{Group, Op, Page, Position, Selection};
@@ -17,6 +17,7 @@ use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write
 use crate::standing::{LEAST_SPAN, Standing};
 
 const FILE: &str = "feed.db";
+pub const LOG: &str = "feed.db-wal";
 const TABLE: &str = "blocks (number INTEGER PRIMARY KEY, time INTEGER, body BLOB)";
 /// Says how many blocks were once synced. SQLite takes damage in its log for a torn write, and would
 /// go back to an older state unnoticed.
@@ -56,6 +57,16 @@ pub struct Head {
     /// That of the next block, unless it follows a gap.
     #[serde(deserialize_with = "database::appended")]
     pub skipped: u64,
+    /// The file that the last block was stored in.
+    #[serde(deserialize_with = "database::appended")]
+    file: Option<Birth>,
+}
+
+/// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Birth {
+    inode: u64,
+    time: Option<SystemTime>,
 }
 
 impl Head {
@@ -122,14 +133,30 @@ impl Reader {
     }
 
     pub fn open(folder: &Path) -> Result<Self> {
+        Self::open_with(folder, database::open)
+    }
+
+    /// A database with no log is being made or is not in use, and only the locks can tell which.
+    pub fn open_unlocked(folder: &Path) -> Result<Self> {
+        let has_log = folder.join(LOG).exists();
+        Self::open_with(folder, if has_log { database::open_unlocked } else { database::open })
+    }
+
+    fn open_with(folder: &Path, open: fn(&Path) -> Result<Connection>) -> Result<Self> {
         let witnessed = witnessed(folder);
-        let reader = Self(database::open(&folder.join(FILE))?);
+        let reader = Self(open(&folder.join(FILE))?);
         check_witness(folder, witnessed, &reader.head()?)?;
         Ok(reader)
     }
 
     pub fn head(&self) -> Result<Head> {
         Head::read(&self.0)
+    }
+
+    #[cfg(test)]
+    pub fn pause_in_a_read(&self) {
+        self.0.execute_batch("BEGIN").unwrap();
+        self.head().unwrap();
     }
 
     /// A block with its checksum, unless it has passed the retention.
@@ -159,11 +186,17 @@ fn used_bytes(database: &Connection) -> Result<u64> {
 }
 
 /// An operator deletes the witness to give the last blocks up.
-fn witnessed(folder: &Path) -> u64 {
-    unseal(b"", &fs::read(folder.join(WITNESS)).unwrap_or_default()).unwrap_or(0)
+pub fn witnessed(folder: &Path) -> Option<u64> {
+    unseal(b"", &fs::read(folder.join(WITNESS)).unwrap_or_default()).ok()
 }
 
-fn check_witness(folder: &Path, witnessed: u64, head: &Head) -> Result<()> {
+fn write_witness(witness: &File, head: &Head) -> Result<()> {
+    witness.write_all_at(&seal(b"", &head.blocks.end), 0)?;
+    Ok(witness.sync_data()?)
+}
+
+fn check_witness(folder: &Path, witnessed: Option<u64>, head: &Head) -> Result<()> {
+    let witnessed = witnessed.unwrap_or(0);
     ensure!(
         witnessed <= head.blocks.end,
         "{DAMAGED}: {FILE} lacks the last {} blocks that were synced; to go on without their changes, delete {}",
@@ -175,6 +208,7 @@ fn check_witness(folder: &Path, witnessed: u64, head: &Head) -> Result<()> {
 
 pub struct Writer {
     database: Connection,
+    file: Birth,
     witness: File,
     /// As the next commit will store it, and as the last one did.
     pub head: Head,
@@ -198,6 +232,7 @@ impl Writer {
             bytes,
             standing: Standing::new(),
             skipped: 0,
+            file: None,
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;
@@ -210,14 +245,26 @@ impl Writer {
         }
         let witness =
             File::options().write(true).create(true).truncate(false).open(folder.join(WITNESS))?;
+        // The last process may have died before it had synced or witnessed its last block.
+        File::open(folder.join(LOG))?.sync_data()?;
+        write_witness(&witness, &stored)?;
         File::open(folder)?.sync_all()?;
-        Ok(Self { database, witness, head, stored, held_until: 0 })
+        let file = fs::metadata(folder.join(FILE))?;
+        let file = Birth { inode: file.ino(), time: file.created().ok() };
+        Ok(Self { database, file, witness, head, stored, held_until: 0 })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
     pub fn commit(&mut self, mut block: Block, retention: Retention, folded: u64) -> Result<()> {
         let (step, head) = (self.database.transaction()?, &mut self.head);
+        // The original of a copy may have gone on, and given the next numbers to other changes.
+        let is_copy = *head.file.get_or_insert(self.file) != self.file;
+        if is_copy && !block.follows_gap && !block.pages.is_empty() {
+            block.follows_gap = true;
+            block.kept = block.kept.map(|kept| Kept { is_unbroken: true, ..kept });
+        }
         if block.follows_gap {
+            head.file = Some(self.file);
             head.skipped = head.skipped.max((block.time.0 * 1000).saturating_sub(head.blocks.end));
         }
         block.skipped = head.skipped;
@@ -261,8 +308,7 @@ impl Writer {
         if *head != self.stored {
             write_head(&step, head)?;
             step.commit()?;
-            self.witness.write_all_at(&seal(b"", &head.blocks.end), 0)?;
-            self.witness.sync_data()?;
+            write_witness(&self.witness, head)?;
             self.stored.clone_from(head);
         }
         Ok(())

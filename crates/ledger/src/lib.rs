@@ -8,6 +8,7 @@ mod database;
 mod feed;
 mod ids;
 mod lines;
+mod onlooker;
 mod run;
 mod saved;
 mod scan;

@@ -10,6 +10,7 @@ use tempfile::NamedTempFile;
 
 use crate::feed::{Head, Reader};
 use crate::lines;
+use crate::onlooker::Onlooker;
 
 /// What a cursor's file holds.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ struct Cursor {
 }
 
 pub struct Tail {
-    feed: Reader,
+    feed: Onlooker,
     /// The folder, and the file in it that `feed` reads.
     source: (PathBuf, Option<(u64, u64)>),
     /// The end of the blocks when the cursor was last compared with them.
@@ -35,7 +36,7 @@ impl Tail {
     /// Begins where the cursor's file says, or at the start if there is no such file.
     pub fn open(folder: &Path, cursor_file: Option<&Path>) -> Result<Self> {
         let source = (folder.into(), Reader::file_id(folder));
-        let feed = Reader::open(folder)?;
+        let mut feed = Onlooker::new(folder);
         let cursor = Cursor { ledger: feed.head()?.identity, next_block: 0, checksum: 0 };
         let mut tail = Self { feed, source, checked: None, cursor, file: None };
         if let Some(path) = cursor_file {
@@ -50,7 +51,7 @@ impl Tail {
         Ok(tail)
     }
 
-    fn read_cursor(&self, path: &Path) -> Result<Option<Cursor>> {
+    fn read_cursor(&mut self, path: &Path) -> Result<Option<Cursor>> {
         let text = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             text => text?,
@@ -59,11 +60,12 @@ impl Tail {
             return Ok(None);
         }
         let cursor = serde_json::from_slice(&text)?;
-        self.check(cursor, &self.feed.head()?).map(|()| Some(cursor))
+        let head = self.feed.head()?;
+        self.check(cursor, &head).map(|()| Some(cursor))
     }
 
     /// Fails unless the feed is the one that was read up to the cursor.
-    fn check(&self, cursor: Cursor, head: &Head) -> Result<()> {
+    fn check(&mut self, cursor: Cursor, head: &Head) -> Result<()> {
         ensure!(cursor.ledger == head.identity, "it belongs to another ledger");
         let older = "the ledger's folder has gone back to an older state; delete the cursor to read it all again";
         ensure!(cursor.next_block <= head.blocks.end, older);

@@ -299,18 +299,73 @@ fn a_damaged_or_shortened_file_gives_an_error_or_the_truth() {
     assert!(truth.0.is_some() && truth.1.is_some() && errors > 60, "{errors}");
 }
 
-/// A known issue. A `tail` that is paused while it reads a block holds such a transaction.
 #[test]
-#[should_panic(expected = "the log has outgrown the retention")]
 fn a_paused_reader_does_not_fill_the_disk() {
     let (mut folder, retention) = (Folder::new(), Retention { bytes: 4 << 20, ..ALL });
-    let paused = crate::database::open(&folder.dir.path().join("feed.db")).unwrap();
-    paused.execute_batch("BEGIN").unwrap();
-    paused.query_row("SELECT count(*) FROM head", [], |_| Ok(())).unwrap();
+    let paused = Reader::open_unlocked(folder.dir.path()).unwrap();
+    paused.pause_in_a_read();
     for nth in 1..40 {
         folder.add(spend(1000 * nth, &vec![b'k'; 2 << 20], Some(1)), retention);
         folder.values.head.folded = folder.writer.head.blocks.end;
     }
     let bytes = folder.dir.path().join("feed.db-wal").metadata().unwrap().len();
     assert!(bytes < 64 << 20, "the log has outgrown the retention");
+}
+
+#[test]
+fn a_consumer_gets_every_line_while_the_log_is_reused_under_it() {
+    const BLOCKS: i64 = 300;
+    let mut folder = Folder::new();
+    let (mut tail, mut next) = (Tail::open(folder.dir.path(), None).unwrap(), 0);
+    std::thread::scope(|scope| {
+        let ledger = scope.spawn(|| {
+            (0..BLOCKS).for_each(|nth| folder.add(spend(1, &[b'k'; 200_000], Some(nth)), ALL));
+        });
+        let mut has_ended = false;
+        while !has_ended {
+            has_ended = ledger.is_finished();
+            let (end, mut out) = (tail.end().unwrap(), Vec::new());
+            while tail.next(end, &mut out).unwrap() {
+                let line: Json = serde_json::from_slice(&std::mem::take(&mut out)).unwrap();
+                assert_eq!(line["value"], next);
+                next += 1;
+            }
+        }
+    });
+    assert_eq!(next, BLOCKS);
+}
+
+/// A consumer has one block more than the backup, which is put into new files or over the old ones.
+fn go_on_from_a_backup(in_place: bool) {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    let paths = ["feed.db", "feed.db-wal", "synced"].map(|name| folder.dir.path().join(name));
+    let backup = paths.map(|path| (fs::read(&path).unwrap(), path));
+    folder.add(spend(2, b"a", Some(8)), ALL);
+    let Folder { dir, writer, reader, .. } = folder;
+    drop((writer, reader));
+    for (bytes, path) in backup {
+        let draft = if in_place { path.clone() } else { dir.path().join("draft") };
+        fs::write(&draft, bytes).and_then(|()| fs::rename(draft, path)).unwrap();
+    }
+    for second in [3, 4] {
+        let mut writer = Writer::open(dir.path(), &selection()).unwrap();
+        writer.commit(spend(second, b"a", Some(7)), ALL, 0).unwrap();
+    }
+    let mut news = lines(dir.path(), None).unwrap();
+    news.retain(|line| line["block"].as_u64() > Some(1));
+    let ops = Vec::from_iter(news.iter().map(|line| line["op"].clone()));
+    assert_eq!(ops, ["gap", "spend", "spend"], "the consumer is not told");
+}
+
+#[test]
+fn a_copy_of_the_folder_goes_on_with_a_gap() {
+    go_on_from_a_backup(false);
+}
+
+/// A known issue, unless the backup is old enough for the cluster to know it.
+#[test]
+#[should_panic(expected = "the consumer is not told")]
+fn a_folder_that_is_rolled_back_in_place_goes_on_with_a_gap() {
+    go_on_from_a_backup(true);
 }

@@ -57,6 +57,15 @@ impl State {
         );
     }
 
+    /// Release 0.4.0 noted only which keys had been restored since the last accepted loss.
+    pub(in crate::state) fn guard_unrestored(&mut self) {
+        let (feed, loss) = (&self.map.feed, self.map.last_forfeit);
+        let older = feed.ledgers.values().filter(|row| row.has_past || row.since < loss);
+        let mut prefixes = Vec::from_iter(older.flat_map(|row| row.prefixes.clone()));
+        prefixes.retain(|it| loss > MapVersion(0) && !Selection::cover(&feed.restored, it));
+        self.raise_guard(prefixes, Guard::Lost);
+    }
+
     /// Whether the step would change anything.
     pub(crate) fn takes_restore_step(&self, step: &RestoreStep) -> bool {
         let restores = &self.map.feed.restores;
@@ -141,6 +150,7 @@ impl State {
 mod tests {
     use std::num::NonZeroU32;
 
+    use hotshard_format::ids::{Incarnation, LedgerId};
     use hotshard_map::Run;
 
     use super::*;
@@ -174,6 +184,25 @@ mod tests {
             state.restore_step(RestoreStep::End(id));
             assert_eq!(state.map.feed.restores.guard(b"key"), guard);
             assert!(!state.map.feed.restores.is_restoring(id, b"key"));
+        }
+    }
+
+    #[test]
+    fn an_upgrade_guards_the_keys_that_are_lost_and_not_yet_restored() {
+        for (is_lost, is_restored) in [(false, false), (true, false), (true, true)] {
+            let mut state = with_servers(3);
+            state.map.globals.rules = Rules::V0_4;
+            let (prefixes, part) = (vec![b"k".to_vec()], (NonZeroU32::MIN, NonZeroU32::MIN));
+            state.follow(Incarnation(1), LedgerId(2), LedgerId(1), prefixes.clone());
+            if is_lost {
+                state.note_forfeit();
+            }
+            if is_restored {
+                state.note_restored(Selection { prefixes, part }, state.map.last_forfeit);
+            }
+            state.adopt(Rules::LATEST);
+            let guard = (is_lost && !is_restored).then_some(Guard::Lost);
+            assert_eq!(state.map.feed.restores.guard(b"key"), guard);
         }
     }
 

@@ -68,6 +68,9 @@ impl State {
             self.map.globals.floor = self.map.globals.settled.max(self.map.globals.floor);
             self.turned_owned.clear();
         }
+        if old < Rules::V0_5 {
+            self.guard_unrestored();
+        }
     }
 
     /// Up to release 0.3.0 only the readers of a pooled shard's primary table held up its writes.
