@@ -123,6 +123,13 @@ impl Store {
         self.shared().mirror.wall(clock::now()).0
     }
 
+    /// For how long this host has stood still together with its clocks, as far as the node has found. The node
+    /// counts that against the writes that were made before it showed here.
+    #[doc(hidden)]
+    pub fn frozen(&self) -> Duration {
+        self.shared().mirror.frozen()
+    }
+
     /// For benchmarks that aim at shards: the seed of the keys' hash, and each shard's placement.
     /// `None` if the node does not answer within a second.
     #[cfg(feature = "comparisons")]

@@ -20,6 +20,8 @@ pub trait Backend {
     fn now(&mut self) -> Moment {
         hotshard_client::moment()
     }
+    /// All the time that this clock is known to have missed. It is read after the clock.
+    fn frozen(&self) -> Duration;
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
@@ -77,6 +79,10 @@ impl Backend for Embedded {
         self.driving.idle(boot_nanos());
         self.driving.give_way();
         !self.driving.drives && self.pipeline.arm()
+    }
+
+    fn frozen(&self) -> Duration {
+        self.store.frozen()
     }
 
     fn wall(&self) -> UnixMillis {

@@ -13,7 +13,9 @@ use crate::waiting::LONGEST_WAIT;
 /// No socket is full with this few bytes, so nothing was held back behind them.
 const FEW_BYTES: usize = 1 << 10;
 /// The silence that ends a longer backlog, and the time after the pause by which it must have begun.
-const QUIET: Duration = Duration::from_secs(1);
+pub const QUIET: Duration = Duration::from_secs(1);
+/// After a pause of up to this, a backlog needs no silence, and ends [`QUIET`] later if the port has caught up with it.
+const SHORT_PAUSE: Duration = Duration::from_millis(1150);
 
 pub struct Backlog {
     /// How long the node has stood still since the first of them may have been sent.
@@ -23,6 +25,7 @@ pub struct Backlog {
     unread: usize,
     silence: Duration,
     idle_since: Option<Moment>,
+    has_caught_up: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -42,9 +45,10 @@ impl Backlog {
     /// `unread` bytes are in the socket, as the node wakes from `pause`.
     pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Moment) -> Self {
         let silence = if Self::may_go_on_behind(unread) { QUIET } else { Duration::ZERO };
-        let new = Self { pause, woke: now, unread, silence, idle_since: None };
+        let new =
+            Self { pause, woke: now, unread, silence, idle_since: None, has_caught_up: false };
         match earlier {
-            Some(old) if old.pause > LONGEST_WAIT => Self {
+            Some(old) if old.pause > SHORT_PAUSE => Self {
                 pause: old.pause + pause,
                 woke: old.woke,
                 silence: silence.max(old.silence),
@@ -61,7 +65,7 @@ impl Backlog {
     /// Whether it has to end with a silence, or else with its connection. A client that sends more
     /// whenever it gets replies falls silent only if it gets none.
     pub fn holds_replies(&self) -> bool {
-        self.pause > LONGEST_WAIT && !self.silence.is_zero()
+        self.pause > SHORT_PAUSE && !self.silence.is_zero()
     }
 
     pub fn read(&mut self, bytes: usize) {
@@ -73,10 +77,12 @@ impl Backlog {
         let since = self.idle_since.or(is_idle.then_some(now));
         self.idle_since = since.filter(|_| is_idle);
         self.unread = if is_idle { 0 } else { self.unread };
+        self.has_caught_up |= is_idle;
         if since.is_some_and(|since| now - since >= self.silence) {
             Verdict::Ended
         } else if !is_idle && now - self.woke >= QUIET {
-            if self.pause > LONGEST_WAIT { Verdict::Endless } else { Verdict::Ended }
+            let longest = if self.has_caught_up { SHORT_PAUSE } else { LONGEST_WAIT };
+            if self.pause > longest { Verdict::Endless } else { Verdict::Ended }
         } else {
             Verdict::Lasts
         }

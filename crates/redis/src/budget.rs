@@ -8,13 +8,15 @@
 //!
 //! A write may wait for a steward that is down, and cannot be ended early as a lookup can. So the
 //! results behind unfinished writes may take only half of the budget, which they share in the same way.
+//!
+//! What unfinished writes carry is shared in that way too, from [a budget of its own](Writes).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hotshard_client::{Credit, MAX_LIST_BYTES};
 
-use crate::limits::{LEAST_SHARE, MAX_BEHIND_WRITES, MAX_HELD};
+use crate::limits::{LEAST_SHARE, MAX_BEHIND_WRITES, MAX_BUFFERED, MAX_HELD, MAX_WRITING};
 
 /// While over half of the budget is free, a batch may take one part in this many of the excess, for
 /// values that are larger than its connection has seen.
@@ -26,6 +28,7 @@ const MODEST: usize = 2 * MAX_LIST_BYTES;
 pub struct Budget {
     held: usize,
     behind_writes: usize,
+    pub writes: Writes,
     /// What batches have borrowed, beyond what their connections hold.
     pub credit: Arc<Credit>,
     favoured: Option<u32>,
@@ -33,6 +36,35 @@ pub struct Budget {
     long: Option<(u32, usize)>,
     /// The connections that cannot go on, each with the free bytes that would let it.
     waiting: VecDeque<(u32, usize)>,
+}
+
+/// The bytes that unfinished writes carry. Closing a connection would not free those that the node has.
+#[derive(Default)]
+pub struct Writes {
+    held: usize,
+    /// All else that the port held at the last sweep.
+    pub beside: usize,
+}
+
+impl Writes {
+    /// Takes in that a connection whose writes carried `counted` bytes now has `bytes` in them.
+    pub fn count(&mut self, counted: &mut usize, bytes: usize) {
+        self.held = self.held - std::mem::replace(counted, bytes) + bytes;
+    }
+
+    /// Whether a connection with `own` bytes may take another command. If not, its own writes' ends wake it.
+    pub fn has_room(&self, own: usize) -> bool {
+        own < MAX_WRITING.saturating_sub(self.held).max(LEAST_SHARE)
+    }
+
+    pub fn with_others(&self) -> usize {
+        self.held + self.beside
+    }
+
+    /// Whether a write of this length is refused, even as its connection's only one.
+    pub fn refuses(&self, length: usize) -> bool {
+        length > LEAST_SHARE && self.held >= MAX_WRITING && self.with_others() >= MAX_BUFFERED
+    }
 }
 
 /// What one connection may take now.

@@ -58,6 +58,7 @@ pub struct Connection {
     /// What the budget takes it to hold.
     counted: usize,
     counted_behind_write: usize,
+    counted_writes: usize,
     account: Arc<Account>,
     /// Whether it can do no more until its client reads.
     backed_up: bool,
@@ -81,7 +82,7 @@ pub struct Connection {
     waiting: Waiting,
     /// When it last was authenticated, or else opened.
     trusted_at: Moment,
-    /// The turn in which it last read, and how much.
+    /// The turn in which it last read so much that more may have been held back, and how much.
     last_read: (Moment, usize),
     delivery: Delivery,
     is_cut_off: bool,
@@ -103,6 +104,7 @@ impl Connection {
             queued: false,
             counted: 0,
             counted_behind_write: 0,
+            counted_writes: 0,
             account: Account::new(&shared.budget.credit),
             backed_up: false,
             readable: true,
@@ -151,13 +153,14 @@ impl Connection {
         self.session.ending = true;
     }
 
-    /// The node has stood still for this long.
-    pub fn woke(&mut self, pause: Duration, now: Moment) {
+    /// The node has stood still for this long, in or after the turn that began at `since`.
+    pub fn woke(&mut self, pause: Duration, since: Moment, now: Moment) {
         let unread = self.stream.unread();
         self.readable |= unread > 0;
-        // If the pause came in the middle of a turn, that turn may have emptied a full socket since.
+        // A full socket may have been emptied before the pause was known: by the turn that it came in,
+        // or by all until the node had found a freeze.
         let (at, bytes) = self.last_read;
-        let drained = if now - at <= pause && Backlog::may_go_on_behind(bytes) { bytes } else { 0 };
+        let drained = if at >= since { bytes } else { 0 };
         if !self.is_idle() || drained > 0 {
             self.waiting.woke(pause, unread + drained, now);
         }
@@ -189,7 +192,7 @@ impl Connection {
         };
         self.schedule.start(now, (share, &self.account), spares, submit);
         self.count(budget);
-        if !self.starved && !self.schedule.has_room() {
+        if !self.starved && !self.has_room(budget) {
             self.waiting.held(now);
         }
         if self.waiting.is_behind(now) {
@@ -247,6 +250,7 @@ impl Connection {
         roster.remove(&self.id);
         budget.count(self.id, &mut self.counted, 0);
         budget.count_behind_write(&mut self.counted_behind_write, 0);
+        budget.writes.count(&mut self.counted_writes, 0);
         budget.end_favour(self.id);
     }
 
@@ -256,7 +260,9 @@ impl Connection {
         if !self.session.stranger {
             self.trusted_at = now;
         }
-        if self.has_unsent() && !self.holds_replies() || self.delivery.is_finished() {
+        // One that a stop has cut off has had its time, and gets no more for its last reply.
+        let is_excused = self.holds_replies() && !(is_stopping && self.is_cut_off);
+        if self.has_unsent() && !is_excused || self.delivery.is_finished() {
             self.delivery.look(self.stream.undelivered(), now);
         } else {
             self.delivery.moved(now);
@@ -265,7 +271,7 @@ impl Connection {
         if now - self.trusted_at > PATIENCE {
             return Some("took too long to authenticate");
         }
-        (is_stopping && self.delivery.stalled_for(now) > PATIENCE)
+        (is_stopping && self.final_at.is_none() && self.delivery.stalled_for(now) > PATIENCE)
             .then_some("does not read its replies, and the node is stopping")
     }
 
@@ -372,6 +378,7 @@ impl Connection {
         self.account.set_waiting(held.saturating_sub(self.replies.output.whole()));
         let (behind_write, refunded) = (self.schedule.held_behind_write(), self.account.refunded());
         budget.count(self.id, &mut self.counted, held.saturating_sub(refunded));
+        budget.writes.count(&mut self.counted_writes, self.schedule.carried());
         budget.count_behind_write(
             &mut self.counted_behind_write,
             behind_write.saturating_sub(refunded),
@@ -409,10 +416,14 @@ impl Connection {
         self.readable && !self.exhausted && (self.starved || self.session.ending || reads_ahead)
     }
 
+    fn has_room(&self, budget: &Budget) -> bool {
+        self.schedule.has_room() && budget.writes.has_room(self.schedule.carried())
+    }
+
     fn wants_commands(&self, budget: &Budget) -> bool {
         !self.starved
             && !self.session.ending
-            && self.schedule.has_room()
+            && self.has_room(budget)
             && self.can_buffer_replies(budget)
     }
 
@@ -430,7 +441,9 @@ impl Connection {
                 stats.bytes_in += count as u64;
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
                 self.starved = false;
-                self.last_read = (now, count);
+                if Backlog::may_go_on_behind(count) {
+                    self.last_read = (now, count);
+                }
                 self.waiting.read(count);
                 self.delivery.heard(now);
             }
@@ -462,6 +475,9 @@ impl Connection {
                 Ok(Parsed::Incomplete) => return self.starved = true,
                 Ok(Parsed::Nothing(length)) => length,
                 Ok(Parsed::Command(length)) => {
+                    if budget.writes.refuses(length + context.session.queued_bytes()) {
+                        context.deadlines.write = now;
+                    }
                     slice.spend(length, || context.run(self.parser.words(self.input.unread())));
                     length
                 }

@@ -14,16 +14,19 @@ use hotshard_client::{Done, Moment};
 use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
+use crate::backlog::QUIET;
 use crate::commands::Client;
 use crate::connection::{Connection, Shared};
 use crate::limits::{MAX_BUFFERED, MAX_HELD, SWEEP};
 use crate::listener::Listener;
 use crate::stats::Stats;
 use crate::stream::Stream;
+use crate::surplus::Surplus;
 
 /// Any other token is a connection's id.
 pub const WAKER: Token = Token(usize::MAX);
 pub const LISTENER: Token = Token(usize::MAX - 1);
+const SURPLUS: Token = Token(usize::MAX - 2);
 
 /// Turns that are further apart than this show that the process has stood still.
 const PAUSE: Duration = SWEEP.saturating_mul(2);
@@ -53,6 +56,7 @@ pub struct EventLoop<B> {
     /// How long the clients that are not yet accepted may have waited for a node that stood still.
     paused: Duration,
     connections: HashMap<u32, Connection>,
+    surplus: Surplus,
     last_id: u32,
     /// The connections that the turn serves.
     listed: Vec<u32>,
@@ -72,6 +76,7 @@ impl<B: Backend> EventLoop<B> {
             accepting: false,
             paused: Duration::ZERO,
             connections: HashMap::default(),
+            surplus: Surplus::new(),
             last_id: 0,
             listed: Vec::new(),
             bulky: VecDeque::new(),
@@ -84,7 +89,7 @@ impl<B: Backend> EventLoop<B> {
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
         let mut now = self.shared.backend.now();
-        let mut next_sweep = now;
+        let (mut next_sweep, mut frozen) = (now, self.shared.backend.frozen());
         while self.listener.is_some() || !self.connections.is_empty() {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
             let idle = !busy && self.shared.backend.arm();
@@ -95,13 +100,18 @@ impl<B: Backend> EventLoop<B> {
                 _ => self.notice(&events),
             }
             let last_turn = std::mem::replace(&mut now, self.shared.backend.now());
-            if now - last_turn > PAUSE {
-                self.wake_from(now - last_turn, now);
+            let was_frozen = std::mem::replace(&mut frozen, self.shared.backend.frozen());
+            let pause = now - last_turn + (frozen - was_frozen);
+            if pause > PAUSE {
+                // What was read longer ago has been followed by the silence that ends a backlog.
+                let since = if frozen > was_frozen { last_turn.before(QUIET) } else { last_turn };
+                self.wake_from(pause, since, now);
             }
             if self.listener.is_some() && self.mailbox.stop.load(Ordering::Relaxed) {
                 self.wind_up();
             }
             self.accept(now);
+            self.surplus.serve(now);
             self.turn(now);
             if now >= next_sweep {
                 next_sweep = now + SWEEP;
@@ -116,6 +126,7 @@ impl<B: Backend> EventLoop<B> {
             match event.token() {
                 WAKER => {}
                 LISTENER => self.accepting = true,
+                SURPLUS => self.surplus.has_news = true,
                 Token(id) => {
                     if let Some(connection) = self.list(id as u32) {
                         connection.notice(event);
@@ -125,8 +136,8 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn wake_from(&mut self, pause: Duration, now: Moment) {
-        self.connections.values_mut().for_each(|connection| connection.woke(pause, now));
+    fn wake_from(&mut self, pause: Duration, since: Moment, now: Moment) {
+        self.connections.values_mut().for_each(|connection| connection.woke(pause, since, now));
         (self.paused, self.accepting) = (self.paused + pause, true);
     }
 
@@ -226,7 +237,8 @@ impl<B: Backend> EventLoop<B> {
     fn admit(&mut self, mut stream: Stream, now: Moment) -> io::Result<()> {
         if self.connections.len() >= self.shared.facts.max_clients {
             self.shared.stats.rejected += 1;
-            _ = stream.write(b"-ERR max number of clients reached\r\n");
+            stream.register(self.poll.registry(), SURPLUS)?;
+            self.surplus.add(stream, now);
             return Ok(());
         }
         self.last_id = self.last_id.wrapping_add(1);
@@ -239,7 +251,7 @@ impl<B: Backend> EventLoop<B> {
         self.shared.roster.insert(id, Client::new(stream.peer(), now));
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
-            connection.woke(self.paused, now);
+            connection.woke(self.paused, now, now);
         }
         self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;
@@ -280,7 +292,8 @@ impl<B: Backend> EventLoop<B> {
         let excess = self.buffered().saturating_sub(MAX_BUFFERED);
         let why = "has the largest buffers, and all together are full";
         self.cut_off_largest(excess, why, now, |connection| Some(connection.buffered()));
-        let buffered = self.buffered();
+        self.shared.budget.writes.beside = self.buffered();
+        let buffered = self.shared.budget.writes.with_others();
         let mut room = MAX_BUFFERED.saturating_sub(buffered);
         let mut roused = Vec::new();
         for (&id, connection) in &mut self.connections {

@@ -36,6 +36,7 @@ mod server;
 mod slice;
 mod stats;
 mod stream;
+mod surplus;
 mod waiting;
 
 pub use config::{Config, Password, ServeError, Tls};

@@ -28,7 +28,10 @@ pub const MAX_HELD: usize = 2 * MAX_UNREAD;
 pub const MAX_BEHIND_WRITES: usize = MAX_HELD / 2;
 /// What a connection may hold whatever the others do. It is room for an auction's values.
 pub const LEAST_SHARE: usize = 16 << 10;
-/// All that and the unread commands together. Beyond it, those with the most are closed.
+/// The unfinished writes of all connections together, apart from one command of each.
+pub const MAX_WRITING: usize = 128 << 20;
+/// All that and the unread commands together. Beyond it long writes are refused, and if that is not
+/// enough, the connections with the most are closed.
 pub const MAX_BUFFERED: usize = 512 << 20;
 
 /// A client that leaves a full buffer of replies untouched for this long may be stuck in sending
@@ -44,3 +47,5 @@ pub const MAX_PARTING: usize = 2 << 20;
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a closing connection waits for a client that has all its replies to close too.
 pub const LINGER: Duration = Duration::from_millis(500);
+/// The most clients beyond the limit that are being told so at one time.
+pub const MAX_SURPLUS: usize = 256;

@@ -7,14 +7,13 @@ use std::thread::{self, JoinHandle};
 
 use hotshard_client::{Store, moment};
 use mio::{Poll, Waker};
-use rustix::process::{Resource, getrlimit};
 
 use crate::backend::{Backend, Embedded};
 use crate::commands::Facts;
 use crate::config::{Config, ServeError};
 use crate::connection::Shared;
 use crate::event_loop::{EventLoop, LISTENER, Mailbox, WAKER};
-use crate::listener::Listener;
+use crate::listener::{Listener, open_files};
 use crate::stats::Stats;
 
 /// A running front end. Dropping it shuts it down.
@@ -42,11 +41,10 @@ impl Server {
         let poll = Poll::new()?;
         listener.register(poll.registry(), LISTENER)?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let facts = Facts {
             password: config.password,
             port: address.port(),
-            max_clients: config.max_clients.min(files / 2),
+            max_clients: config.max_clients.min(open_files() / 2),
             started: moment(),
         };
         tracing::info!(%address, max_clients = facts.max_clients, "listening for Redis clients");

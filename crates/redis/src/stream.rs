@@ -54,6 +54,10 @@ impl Stream {
         !matches!(self, Self::Tls(..))
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        matches!(self, Self::Tls(_, tls) if tls.is_handshaking())
+    }
+
     /// About how many bytes the kernel has taken and the client has yet to get.
     pub fn undelivered(&self) -> usize {
         let mut bytes: libc::c_int = 0;

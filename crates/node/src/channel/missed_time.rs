@@ -9,6 +9,7 @@
 //! heard since, or no write from before can be left.
 //!
 //! Deadlines stay on the boot clock. One that came early would end a write before it is final.
+//! But a freeze counts against every write that was made before it was found, since none can tell on which side it lay.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -71,7 +72,11 @@ pub struct MissedTime {
     stepped: Moment,
     /// The steps within [`FINAL_AFTER`] of that, each with the total before it.
     steps: VecDeque<(Moment, Duration)>,
+    /// The freezes that a write may still span, each with a moment by which callers' threads knew of it.
+    freezes: VecDeque<(Moment, Duration)>,
     watching: Every,
+    /// When the servers' clocks were last asked for in turn.
+    watched: Moment,
     /// The servers whose clocks were read for the direct reads of this moment.
     guarded: (Moment, Vec<ServerId>),
 }
@@ -88,6 +93,21 @@ impl MissedTime {
     pub fn shown_deadline(&self, deadline: Moment) -> Moment {
         let early = self.steps.partition_point(|(at, _)| *at < deadline.before(FINAL_AFTER));
         deadline + self.steps.get(early).map_or(self.total, |(_, before)| *before)
+    }
+
+    /// For how long the node may have been frozen since a write was `made`.
+    #[inline]
+    pub fn frozen_since(&self, made: Moment) -> Duration {
+        self.freezes.iter().filter(|(known, _)| *known >= made).map(|(_, length)| *length).sum()
+    }
+
+    /// Whether every freeze up to `moment` has been noticed. If not, the servers' clocks are soon read.
+    #[inline]
+    pub fn check_until(&mut self, moment: Moment) -> bool {
+        if self.watched < moment {
+            self.watching = Every::default();
+        }
+        moment <= self.known_until()
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -184,6 +204,7 @@ impl MissedTime {
             return None;
         }
         let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
+        self.freezes.extend((!is_drift).then_some((Moment::NEVER, missed)));
         Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
     }
 
@@ -201,9 +222,14 @@ impl MissedTime {
 
     /// Reads each server's clock from time to time, so that a proof has a recent reading to compare with.
     pub fn watch(&mut self, pool: &mut Pool<Purpose>, map: &Map, now: Moment) {
+        self.freezes.retain_mut(|(known, _)| {
+            *known = now.min(*known);
+            now - *known <= REQUEST_LIMIT
+        });
         if !self.watching.due(now, WATCH) {
             return;
         }
+        self.watched = now;
         self.leads
             .retain(|it, _| !matches!(it, Witness::Server(id) if !map.servers.contains_key(id)));
         for &id in map.servers.keys() {

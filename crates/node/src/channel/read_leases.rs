@@ -10,7 +10,7 @@ use std::time::Duration;
 use hotshard_format::lease::{Lease, Leases};
 use hotshard_format::peer::Head;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, Moment, READ_LEASE, less_drift};
+use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, Moment, READ_LEASE, less_drift, plus_drift};
 
 use crate::clocks::cutoff::Dates;
 
@@ -18,6 +18,8 @@ use crate::clocks::cutoff::Dates;
 const NOTE_EVERY: Duration = Duration::from_millis(10);
 /// A peer whose lease is this old will have lost it before it asks again.
 const LAPSING: Duration = READ_LEASE.saturating_sub(ASK_EVERY.checked_div(2).unwrap());
+/// A freeze that is no longer than this leaves a write within 2 s of when it was made.
+const HARMLESS_FREEZE: Duration = Duration::from_millis(200);
 
 /// A steward meets the asks that came up to these moments of its boot clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +47,10 @@ pub struct ReadLeases {
     /// How many of `noted` have been met, with a lease for answers and with one for tables.
     met: [usize; 2],
     pub held: Leases,
+    /// How much more the peer's clock has lately advanced than ours allows.
+    gained: Duration,
+    /// When that last became too much. Its frames were held up, or this node was frozen.
+    pub outran_at: Moment,
 }
 
 impl ReadLeases {
@@ -101,6 +107,13 @@ impl ReadLeases {
         let [theirs, echo] = [head.clock, head.echo].map(|it| Moment(it.get()));
         if theirs <= self.latest.theirs {
             return false;
+        }
+        if self.latest.theirs != Moment::default() {
+            let allowed = plus_drift(now - self.latest.came);
+            self.gained = (self.gained + (theirs - self.latest.theirs)).saturating_sub(allowed);
+            if self.gained > HARMLESS_FREEZE {
+                (self.gained, self.outran_at) = (Duration::ZERO, now);
+            }
         }
         self.latest = Ask { theirs, echo, came: now };
         let lapses = |it: Lease| it == Lease::default() || theirs - it.asked >= LAPSING;
@@ -172,5 +185,14 @@ mod tests {
             give(&mut leases, millis, 0);
         }
         assert!(leases.noted.len() <= 81);
+    }
+
+    #[test]
+    fn frames_that_waited_through_a_freeze_outrun_our_clock_and_a_fast_clock_does_not() {
+        let mut leases = ReadLeases::default();
+        (0..100).for_each(|nth| _ = ask(&mut leases, 5000 + 120 * nth, 100 * nth));
+        assert_eq!(leases.outran_at, at(0));
+        (100..103).for_each(|nth| _ = ask(&mut leases, 5000 + 120 * nth, 9901));
+        assert_eq!(leases.outran_at, at(9901));
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
 
 use hotshard_format::time::{Moment, NotAhead, Now, UnixMillis};
 use hotshard_map::Settings;
@@ -18,6 +19,8 @@ pub struct Mirror {
     wall_ahead: AtomicI64,
     /// The time that has [passed](hotshard_map::Passed) for every node.
     passed: AtomicU64,
+    /// The nanoseconds of all the freezes that the node has found.
+    frozen: AtomicU64,
     pub(crate) sampler: Sampler,
 }
 
@@ -35,6 +38,16 @@ impl Mirror {
     pub fn wall(&self, now: Now) -> NotAhead {
         let own = now.wall.0.saturating_sub_signed(self.wall_ahead.load(Relaxed));
         NotAhead(UnixMillis(own.max(self.passed.load(SeqCst))))
+    }
+
+    /// For how long this host has stood still together with its clocks, as far as the node has found.
+    #[inline]
+    pub fn frozen(&self) -> Duration {
+        Duration::from_nanos(self.frozen.load(SeqCst))
+    }
+
+    pub(crate) fn add_freeze(&self, length: Duration) {
+        self.frozen.fetch_add(length.as_nanos() as u64, SeqCst);
     }
 
     pub(crate) fn follow_passed(&self, time: UnixMillis) {

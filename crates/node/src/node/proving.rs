@@ -84,6 +84,7 @@ impl Node {
         let ctx = &mut self.ctx;
         if let Some(stop) = ctx.missed.heard(witness, clock, [asked, ctx.now]) {
             tracing::warn!(missed = ?stop.frozen, "this host's clock may have stood still");
+            self.mirror.add_freeze(stop.frozen);
             self.wall_clocks.stood_still(stop, ctx.now);
             self.doubt_lease();
         }

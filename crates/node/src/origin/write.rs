@@ -45,7 +45,8 @@ impl Writing {
         request: RequestId,
         deadline: Moment,
     ) -> Result<bool, Error> {
-        let left = deadline - ctx.now;
+        let frozen = ctx.missed.frozen_since(self.in_doubt.before(REQUEST_LIMIT));
+        let left = (deadline - ctx.now).saturating_sub(frozen);
         // In saturation, even a refusal can take most of a second to come back.
         if left < LEAST_LEFT || left < FINAL_AFTER && ctx.is_saturated() {
             return Err(Error::TryAgain);
@@ -66,7 +67,11 @@ impl Writing {
                 Err(Error::TryAgain)
             };
         }
-        let deadline = ctx.missed.shown_deadline(deadline);
+        // The steward's frames would give a fresh stamp to a write from before a freeze that is not found yet.
+        if !ctx.missed.check_until(session.leases.outran_at) {
+            return Ok(false);
+        }
+        let deadline = ctx.missed.shown_deadline(deadline).min(ctx.now + ctx.missed.total() + left);
         session.send_write(&self.write, request, deadline);
         self.steward = Some(steward);
         Ok(true)

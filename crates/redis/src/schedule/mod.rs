@@ -76,6 +76,8 @@ pub struct Schedule {
     in_short_lines: usize,
     /// What the writes that return values hold, or may bring.
     returned_bytes: usize,
+    /// The keys and values of the unfinished writes.
+    carried: usize,
     /// The typical length of the latest values.
     value_bytes: usize,
     /// The last time at which lookups waited for the client to take earlier replies.
@@ -98,6 +100,7 @@ struct Step {
     charged: usize,
     returned_bytes: usize,
     bytes_behind_write: usize,
+    carried: usize,
     blockers: usize,
     is_in_short_line: bool,
     /// For how long a write may yield. One that waits for its key may not, or a chain's waits would add up.
@@ -187,6 +190,11 @@ impl Schedule {
         self.reads.bytes() + self.returned_bytes
     }
 
+    /// The bytes that its unfinished writes carry.
+    pub fn carried(&self) -> usize {
+        self.carried
+    }
+
     /// Whether a command has made it grow past what any pipeline of small ones would.
     pub fn is_oversized(&self) -> bool {
         self.steps.capacity().max(self.reads.capacity()) > 2 * WINDOW
@@ -250,7 +258,8 @@ impl Schedule {
         let patience = self.flow.begin_write();
         let is_paced = patience.is_zero() && self.flow.is_within(PACED.0, PACED.1);
         let is_in_short_line = is_paced && (2..=SHORT_LINE).contains(line) && reader.is_none();
-        let weight = if is_paced { 0 } else { 2 } + write.payload() / WEIGHT_BYTES;
+        let payload = write.payload();
+        let weight = if is_paced { 0 } else { 2 } + payload / WEIGHT_BYTES;
         let work = Work::Write {
             hash,
             group: Vec::new(),
@@ -264,7 +273,9 @@ impl Schedule {
         let blockers = reader.into_iter().chain(writer);
         self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
         self.in_short_lines += usize::from(is_in_short_line);
+        self.carried += key.len() + payload;
         let step = self.step(place);
+        step.carried = key.len() + payload;
         step.is_in_short_line = is_in_short_line;
         if step.blockers == 0 {
             step.patience = patience;
@@ -400,6 +411,7 @@ impl Schedule {
             charged: 0,
             returned_bytes: 0,
             bytes_behind_write: 0,
+            carried: 0,
             blockers,
             is_in_short_line: false,
             patience: Duration::ZERO,
@@ -462,6 +474,7 @@ impl Schedule {
             _ => set_aside > 0,
         };
         (step.job, step.done) = (None, Some(done));
+        self.carried -= std::mem::take(&mut step.carried);
         self.returned_bytes = self.returned_bytes - set_aside + returned;
         if shows_value {
             self.value_bytes = returned.max(self.value_bytes / 2);

@@ -46,6 +46,10 @@ impl Backend for Prompt {
         self.0.is_empty()
     }
 
+    fn frozen(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     fn wall(&self) -> UnixMillis {
         UnixMillis(1)
     }

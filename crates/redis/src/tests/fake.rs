@@ -50,6 +50,10 @@ pub struct State {
     pub unanswered: Option<usize>,
     /// The front end's thread stands still for this long at its next turn.
     pub pause: Option<Duration>,
+    /// The time that the front end's clock has missed.
+    pub frozen: Duration,
+    /// The bytes that the writes so far have carried.
+    pub written: usize,
     /// A count takes this long, and fails if its deadline comes first.
     pub counting: Duration,
     /// While set, a batch that is submitted after its deadline gets no answers.
@@ -141,6 +145,7 @@ impl Backend for Fake {
             lookups.refund();
         }
         if let Job::Write { write, .. } | Job::BulkWrite { write, .. } = &job {
+            state.written += write.payload();
             state.may_return += most_returned(write.steps()).min(MAX_VALUE);
         }
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
@@ -190,6 +195,10 @@ impl Backend for Fake {
         let ([shown, then], now) = (self.clock, moment());
         self.clock = [shown + (now - then).min(most), now];
         self.clock[0]
+    }
+
+    fn frozen(&self) -> Duration {
+        self.state.lock().unwrap().frozen
     }
 
     fn wall(&self) -> UnixMillis {

@@ -8,6 +8,7 @@ mod counting;
 mod failures;
 mod fake;
 mod guards;
+mod long_writes;
 mod order;
 mod parser;
 mod pauses;

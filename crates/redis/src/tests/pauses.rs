@@ -1,14 +1,12 @@
 //! Commands that wait while the node stands still.
 
-use std::io::{BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::thread;
 use std::time::Duration;
 
-use rustls::{ClientConnection, StreamOwned};
-
 use super::client::{Client, code, encode};
 use super::fake::Rig;
-use super::sockets::certificate;
+use super::sockets::{certificate, over_tls};
 
 fn pause(rig: &Rig) {
     rig.state().pause = Some(Duration::from_secs(3));
@@ -53,10 +51,7 @@ fn over_tls_a_pause_is_not_held_against_later_writes() {
     let folder = tempfile::tempdir().unwrap();
     let (tls, trust) = certificate(folder.path());
     let rig = Rig::with(|config| config.tls = Some(tls)).unwrap();
-    let connect = || {
-        let session = ClientConnection::new(trust.clone(), "localhost".try_into().unwrap());
-        Client(BufReader::new(StreamOwned::new(session.unwrap(), rig.client().0.into_inner())))
-    };
+    let connect = || over_tls(&rig, &trust);
     let mut open = connect();
     assert_eq!(open.ask("PING"), "+PONG");
     pause(&rig);
@@ -87,4 +82,27 @@ fn a_client_that_sends_more_only_when_it_has_its_replies_outlasts_a_long_pause()
     pause(&rig);
     assert!(client.send(&writes).replies(200).iter().all(|reply| code(reply) == "TRYAGAIN"));
     assert_eq!(client.send(&writes).replies(200)[199], ":200");
+}
+
+#[test]
+fn a_freeze_counts_against_the_rest_of_a_pipeline_whose_start_was_read_before_it_was_found() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    rig.state().is_prompt = true;
+    assert_eq!(client.ask(&format!("GET {}", "k".repeat(2000))), "nil");
+    rig.state().frozen = Duration::from_secs(3);
+    assert_eq!(code(&client.ask("SET key late")), "TRYAGAIN");
+    assert_eq!(client.ask("SET key new"), "+OK");
+}
+
+#[test]
+fn a_client_that_never_falls_silent_outlasts_a_pause_of_under_a_second() {
+    let rig = Rig::new();
+    let (mut client, read) = (rig.client(), format!("GET {}", "k".repeat(2000)));
+    rig.state().is_prompt = true;
+    assert_eq!(client.ask(&read), "nil");
+    rig.state().frozen = Duration::from_millis(800);
+    let reads = (read + "\n").repeat(40);
+    let replies = trickle(client, reads.as_bytes(), reads.len() / 40, Duration::from_millis(50));
+    assert_eq!(replies.lines().count(), 40);
 }

@@ -1,7 +1,7 @@
 //! Where the front end listens: TLS, the Unix socket, and addresses that other hosts can reach.
 
 use std::fs;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
@@ -67,6 +67,11 @@ pub fn certificate(folder: &Path) -> (Tls, Arc<ClientConfig>) {
     (tls, Arc::new(builder.unwrap().with_root_certificates(roots).with_no_client_auth()))
 }
 
+pub fn over_tls(rig: &Rig, trust: &Arc<ClientConfig>) -> Client<impl Read + Write + use<>> {
+    let session = ClientConnection::new(trust.clone(), "localhost".try_into().unwrap());
+    Client(BufReader::new(StreamOwned::new(session.unwrap(), rig.client().0.into_inner())))
+}
+
 #[test]
 fn tls_carries_large_pipelines_and_refuses_plain_text() {
     let folder = tempfile::tempdir().unwrap();
@@ -77,14 +82,27 @@ fn tls_carries_large_pipelines_and_refuses_plain_text() {
     _ = rig.client().send("SET plain 1\r\n").0.read_to_end(&mut answer);
     assert!(!answer.starts_with(b"+OK") && rig.state().jobs == 0);
 
-    let session = ClientConnection::new(trust, "localhost".try_into().unwrap()).unwrap();
-    let mut client = Client(BufReader::new(StreamOwned::new(session, rig.client().0.into_inner())));
+    let mut client = over_tls(&rig, &trust);
     let value = "v".repeat(MAX_VALUE);
     assert_eq!(client.send(encode(&["SET", "a", &value])).reply(), "+OK");
     client.send("GET a\nPING\n".repeat(30) + "QUIT\n");
     assert!((0..30).all(|_| client.reply() == value && client.reply() == "+PONG"));
     assert_eq!(client.reply(), "+OK");
     assert!(client.is_closed());
+}
+
+#[test]
+fn a_full_tls_port_says_so_even_beside_clients_that_never_shake_hands() {
+    let folder = tempfile::tempdir().unwrap();
+    let (tls, trust) = certificate(folder.path());
+    let rig = Rig::with(|config| (config.tls, config.max_clients) = (Some(tls), 1)).unwrap();
+    let mut first = over_tls(&rig, &trust);
+    assert_eq!(first.ask("PING"), "+PONG");
+    let _silent = [rig.client(), rig.client()];
+    let mut second = over_tls(&rig, &trust);
+    assert_eq!(second.ask("SET key 1"), "-ERR max number of clients reached");
+    assert!(second.is_closed());
+    assert_eq!(first.ask("GET key"), "nil");
 }
 
 #[test]
