@@ -20,3 +20,4 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [untimed-read-blocks-refusals](untimed-read-blocks-refusals.md) | 2027-01-07 | One read of an expired key turned refusals into `UNKNOWN`. |
 | [witnesses-frozen-with-the-steward](witnesses-frozen-with-the-steward.md) | 2027-01-08 | A steward that was frozen with its witnesses applied writes after `UNKNOWN`. Replaced by [one-running-clock](../../design/clocks/one-running-clock.md). |
 | [writes-outlast-a-suspend](writes-outlast-a-suspend.md) | 2027-01-09 | The Redis port kept time on a clock that stops in a suspend, so writes applied seconds late. |
+| [writes-outlast-a-freeze](writes-outlast-a-freeze.md) | 2027-01-09 | A frozen node applied the commands that lay in its sockets. |

@@ -22,4 +22,4 @@ Both clocks are read through the vDSO. The cost was not measured.
 ## What is left
 
 A node that is frozen with all its clocks still takes the commands in its socket for new: 8 of 8 in `write_after_a_freeze.py`. The node learns of the freeze from its next proof, but does not tell the port.
-No fix has been tried. Telling the port would not be enough, since it may have started a write by then.
+[writes-outlast-a-freeze](writes-outlast-a-freeze.md) has the fix.

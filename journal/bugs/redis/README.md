@@ -19,3 +19,7 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [merged-writes-miss-the-feed](merged-writes-miss-the-feed.md) | 2027-01-08 | Pipelined increments and puts of one key were missing from the ledger's feed. |
 | [live-writes-taken-for-bulk](live-writes-taken-for-bulk.md) | 2027-01-09 | Live writes that had once filled the window were taken for bulk, and fell 20 s behind. |
 | [open-transactions-pass-the-buffers](open-transactions-pass-the-buffers.md) | 2027-01-09 | Open transactions counted only their arguments, and grew a node by 2.4 GiB. |
+| [waiting-writes-pass-the-buffers](waiting-writes-pass-the-buffers.md) | 2027-01-09 | Long writes that waited for their turn were in no budget. |
+| [short-pause-disconnects](short-pause-disconnects.md) | 2027-01-09 | A pause of 0.7 s disconnected a client that kept sending. |
+| [stop-waits-twice](stop-waits-twice.md) | 2027-01-09 | A stop waited twice for a client that did not read. |
+| [full-tls-port-gives-no-reason](full-tls-port-gives-no-reason.md) | 2027-01-09 | A full TLS port closed clients with no reason. |
