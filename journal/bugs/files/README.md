@@ -23,3 +23,5 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [partial-dumps](partial-dumps.md) | 2027-01-09 | A cut, a missing part and a stale part of a dump went unnoticed. |
 | [rows-against-live-keys](rows-against-live-keys.md) | 2027-01-09 | Rows spoilt live keys, lost to the wrong row, or applied in part. |
 | [text-and-folders-misread](text-and-folders-misread.md) | 2027-01-09 | `load` misread shifted rows, second headers and parts of folders. |
+| [paused-tail-fills-the-disk](paused-tail-fills-the-disk.md) | 2027-01-09 | A paused `tail` filled the disk. |
+| [young-backup-hides-changes](young-backup-hides-changes.md) | 2027-01-09 | A young backup of a ledger hid changes from its consumers. |

@@ -26,3 +26,4 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [guarded-delete-without-slot](guarded-delete-without-slot.md) | 2027-01-09 | A delete of an awaited key was dropped if its table was full. |
 | [replace-closes-other-part](replace-closes-other-part.md) | 2027-01-09 | `restore --replace` of one part closed the other part's live keys. |
 | [departed-steward-hides-lag](departed-steward-hides-lag.md) | 2027-01-09 | `restore` took an absent ledger as current if the steward of its missed writes had left. |
+| [upgrade-leaves-keys-unguarded](upgrade-leaves-keys-unguarded.md) | 2027-01-09 | An upgrade before a restore left lost keys unguarded. |
