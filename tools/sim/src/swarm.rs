@@ -127,7 +127,7 @@ impl Plan {
         let (host, most) = match dice.below(3) {
             0 => (Host::Server(dice.below(self.setup.servers)), of_server),
             1 => (Host::Node(dice.below(self.setup.nodes)), 150 * MILLI),
-            _ => (Host::Coordinator(dice.below(COORDINATORS)), 150 * MILLI),
+            _ => (Host::Coordinator(dice.below(COORDINATORS)), 200 * MILLI),
         };
         let wavering = Course::Wavering(dice.spread(20 * MILLI, SECOND));
         let slowness = Slowness {

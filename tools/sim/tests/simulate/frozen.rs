@@ -292,6 +292,26 @@ fn further_seeds_pass_with_freezes_and_every_rule() {
     assert_all_pass(seeds, 2, |seed| run(&Plan::random(seed).with_freezes(), false));
 }
 
+#[test]
+fn the_scripted_freezes_pass_with_every_rule() {
+    for script in [
+        frozen_owner,
+        frozen_direct_reader,
+        frozen_giver,
+        frozen_past_limits,
+        frozen_before_own_writes,
+        frozen_among_old_servers,
+        frozen_while_coordinators_restart,
+        frozen_with_coordinators,
+        frozen_with_all_witnesses_and_no_client,
+        frozen_in_a_move,
+        frozen_reader_of_expired_keys,
+        frozen_past_expiry,
+    ] {
+        assert_all_pass(0..12, 2, |seed| run(&script(seed), false));
+    }
+}
+
 /// These scripts pick their cases by the same remainder of the seed that picks the route.
 #[test]
 fn unknown_is_final_through_a_freeze_by_either_route() {
