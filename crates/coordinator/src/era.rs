@@ -42,6 +42,9 @@ pub const LAST_LEASES: Duration = ASSURANCE.saturating_add(LEASE);
 const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
 
+pub const NO_LEASES: &str = "under half of the memory servers answer, so it cannot tell whether it \
+    has been replaced; bring them back, or restart or remove those that are gone";
+
 /// Why a coordinator serves no node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {

@@ -18,7 +18,7 @@ use crate::drain::{self, Needed};
 use crate::peer::{self, Peer};
 use crate::shared::Shared;
 use crate::stamps::UNWITNESSED;
-use crate::{Error, Phase, Status, leadership, lineup, restart};
+use crate::{Error, Phase, Status, era, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// How long every process gets to be heard for a checked status, and how often that is looked at.
@@ -127,6 +127,9 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
     }
     let doubt = shared.monitor.doubt();
     status.problems.extend(doubt.map(|why| format!("coordinator {id} serves no node: {why}")));
+    if doubt.is_none() && !era::may_grant(shared, clock::now().moment) {
+        status.problems.push(format!("coordinator {id} grants no lease: {}", era::NO_LEASES));
+    }
     if shared.stamps.has_withheld() {
         status.problems.push(format!("coordinator {id} withholds its word: {UNWITNESSED}"));
     }

@@ -402,6 +402,30 @@ fn a_node_is_sent_to_the_pool_though_all_coordinators_confirm_each_other() {
     });
 }
 
+/// Copies of their folders may be serving on the other side of the cut.
+#[test]
+fn all_that_are_cut_from_the_pool_grant_no_lease_until_it_answers() {
+    let (group, _servers) = with_servers(3);
+    formed(&group);
+    let grants_lease = |address| {
+        let grant = eventually("it answers", || Node::join(&group).ask_for_lease(address).ok());
+        grant.lease_from.is_some()
+    };
+    blind::cut(&group, &[0, 1, 2], &group.cluster.servers);
+    // A cut refuses only new links, and a pause outlasts the idle ones.
+    pause_at_rest(&group, |_, _| true);
+    thread::sleep(Duration::from_millis(1600));
+    group.processes.iter().flatten().for_each(|it| it.signal(Signal::CONT));
+    let says_why =
+        |id| group.view(id).status.problems.concat().contains("whether it has been replaced");
+    eventually("all say why", || (0..3).all(says_why).then_some(()));
+    assert!(!group.addresses.iter().any(|address| grants_lease(address)));
+    blind::heal(&group, &[0, 1, 2], &group.cluster.servers);
+    for address in &group.addresses {
+        eventually("it grants a lease", || grants_lease(address).then_some(()));
+    }
+}
+
 /// Returns what the memory server answers.
 pub fn run_verb(server: &str, verb: Verb) -> Vec<u8> {
     let mut link = Link::dial(server, Role::Coordinator).unwrap();
