@@ -25,3 +25,6 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [text-and-folders-misread](text-and-folders-misread.md) | 2027-01-09 | `load` misread shifted rows, second headers and parts of folders. |
 | [paused-tail-fills-the-disk](paused-tail-fills-the-disk.md) | 2027-01-09 | A paused `tail` filled the disk. |
 | [young-backup-hides-changes](young-backup-hides-changes.md) | 2027-01-09 | A young backup of a ledger hid changes from its consumers. |
+| [second-header-with-a-digit](second-header-with-a-digit.md) | 2027-01-09 | `load` stored a second header whose name had a digit. |
+| [merge-keeps-a-fields-expiry](merge-keeps-a-fields-expiry.md) | 2027-01-09 | `load --merge` keeps a field's expiry against -1 (open). |
+| [older-dump-wins](older-dump-wins.md) | 2027-01-09 | An older dump with more parts wins over a newer one (open). |

@@ -94,12 +94,10 @@ impl Shape {
         let Some(at) = record.fields().position(|field| is(field, key)) else { return Ok(false) };
         let others = || record.fields().filter(|field| !field.is_empty() && !is(field, key));
         let names = || self.layout.names.iter().map(String::as_str).chain(FIXED_NAMES);
-        let is_word = |field: &[u8]| letters(field).all(|byte| byte.is_ascii_alphabetic());
+        let has_letter =
+            |field: &[u8]| String::from_utf8_lossy(field).contains(char::is_alphabetic);
         let is_header = others().any(|field| names().any(|name| is(field, name)))
-            || self.header_line > 0
-                && at == self.layout.key
-                && others().next().is_some()
-                && others().all(is_word);
+            || self.header_line > 0 && at == self.layout.key && others().any(has_letter);
         if self.layout.key == self.value || !is_header {
             return Ok(false);
         }
