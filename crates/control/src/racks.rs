@@ -63,10 +63,10 @@ fn for_pool(rack: Rack, view: View, leader: &Leader) -> Option<String> {
     let excess = leader.cleaner.excess(room, view).div_ceil(1 << 20);
     if left.len() < 2 {
         Some("puts would lack two memory servers; add one elsewhere".to_owned())
-    } else if left.len() < lost.len() {
+    } else if left.len() < lost.len() && view.coordinator_racks.contains(&Some(rack)) {
         let more = lost.len() - left.len();
         Some(format!(
-            "the coordinators would reach under half of the memory servers; add {more} elsewhere"
+            "the other coordinators would reach under half of the memory servers; add {more} elsewhere"
         ))
     } else {
         (excess > 0 && !lost.is_empty()).then(|| {

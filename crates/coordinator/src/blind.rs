@@ -9,11 +9,11 @@ use tokio::time::sleep;
 use crate::shared::Shared;
 use crate::{Phase, restart, takeover};
 
-pub const OUT_OF_REACH: &str = "the memory servers, of which it reaches too few to check its folder, \
-    or a majority of the coordinators that has done so";
+pub const OUT_OF_REACH: &str = "the memory servers, of which it reaches too few to check its folder \
+    and shut out any earlier run, or a majority of the coordinators that has done so";
 
 /// Returns whether a takeover must wait for the pool. `rivals` says that this run's predecessor may be one
-/// of a majority that still runs, to which half of the servers would be enough.
+/// of a majority that still runs, to which the other servers would be enough.
 pub async fn needs_takeover(shared: &Shared, rivals: bool, is_vouched_for: bool) -> bool {
     let is_newcomer = shared.log.notes().lineup.newcomer;
     let is_needed = loop {
@@ -22,7 +22,7 @@ pub async fn needs_takeover(shared: &Shared, rivals: bool, is_vouched_for: bool)
             break false;
         }
         let round = restart::reach_the_stamps(shared).await;
-        let is_blind = round.is_blind || rivals && !round.is_majority;
+        let is_blind = round.is_blind || rivals && !round.is_decisive;
         shared.era.set_blind(is_blind);
         if !is_blind || !is_newcomer && (is_vouched_for || restart::most(shared, |it| it.vouched)) {
             break false;

@@ -6,15 +6,16 @@
 //! coordinator marks the era in the memory servers. A coordinator grants leases only while:
 //!
 //! - no server has shown it a later era than its own, and
-//! - within [`ASSURANCE`], at least half of the servers have shown no later era. Nodes and the other
-//!   coordinators read them for one that is cut from the pool.
+//! - within [`ASSURANCE`], either half of the servers have shown no later era, or one has and every
+//!   other coordinator has confirmed it. Nodes read them for a coordinator that is cut from the pool.
 //!
-//! The word of all the others is not enough for a lease, since copies of all their folders may run
+//! The others' word alone is not enough for a lease, since copies of all their folders may run
 //! elsewhere. It is enough to keep the members and send them the map, so that no index is lost.
 //!
-//! Newcomers that are a majority mark more than half of the servers, and then wait until the
-//! assurance and the leases of those before them have run out. A server that is down and holds
-//! nothing is left out of both counts, unless it has become so only in the fork of a pending takeover.
+//! Newcomers that are a majority mark more than half of the servers, or all if no coordinator
+//! [remains](seat::one_remains). They then wait until the assurance and the leases of those before them
+//! have run out. A server that is down and holds nothing is left out of these counts, unless it has
+//! become so only during the takeover.
 //!
 //! All may have been paused together and replaced by copies of their folders. So after a pause that is
 //! long enough for that, the others' confirmation counts only once the pool has been read again.
@@ -42,8 +43,8 @@ pub const LAST_LEASES: Duration = ASSURANCE.saturating_add(LEASE);
 const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
 
-pub const NO_LEASES: &str = "under half of the memory servers answer, so it cannot tell whether it \
-    has been replaced; bring them back, or restart or remove those that are gone";
+pub const NO_LEASES: &str = "no memory server answers, so it cannot tell whether it has been \
+    replaced; bring one back, or restart or remove those that are gone";
 
 /// Why a coordinator serves no node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,7 +54,7 @@ pub enum Doubt {
     #[error("{}", takeover::LEFT_BEHIND)]
     LeftBehind,
     #[error(
-        "it must first read and mark more than half of the memory servers that held the data, to check its folder and shut out any coordinators that were replaced; bring them back, or for each that is off for good start an empty one at its IP address and port"
+        "it must first read and mark more than half of the memory servers that held the data, or all if no coordinator has stayed in place, to check its folder and shut out any coordinators that were replaced; bring them back, or for each that is off for good start an empty one at its IP address and port"
     )]
     TakingOver,
     #[error("it reaches too few memory servers, so it cannot tell whether it has been replaced")]
@@ -76,6 +77,10 @@ struct Known {
     read: BTreeMap<u64, Moment>,
     /// When half of the servers had last been read.
     visited: Option<Moment>,
+    /// The servers that counted then. Successors may not know of any that have come since.
+    anchors: Vec<u64>,
+    /// When one of those had last been read.
+    touched: Option<Moment>,
     /// The pool has had its chance to object since this process started.
     consulted: bool,
     /// When the last round of visits began that has ended, whatever it found.
@@ -129,7 +134,12 @@ impl Watch {
             *newest = asked.max(*newest);
             let mut times: Vec<Moment> = known.read.values().copied().collect();
             times.sort_unstable_by(|a, b| b.cmp(a));
-            known.visited = known.visited.max(times.get(servers.len().div_ceil(2) - 1).copied());
+            let by_half = times.get(servers.len().div_ceil(2) - 1).copied();
+            if by_half > known.visited {
+                known.visited = by_half;
+                known.anchors = known.read.keys().copied().collect();
+            }
+            known.touched = known.touched.max(known.anchors.contains(&server).then_some(asked));
             known.consulted |= known.visited.is_some();
         }
     }
@@ -189,7 +199,8 @@ fn is_recent(assured: Option<Moment>, now: Moment) -> bool {
 /// Whether the pool itself has lately shown that nobody has taken over, which every lease needs.
 pub fn may_grant(shared: &Shared, now: Moment) -> bool {
     let known = shared.era.known.lock();
-    !known.has_pool() || is_recent(known.visited.max(shared.roster.assured_by_pool()), now)
+    let assured = known.visited.max(known.touched).max(shared.roster.assured_by_pool());
+    !known.has_pool() || is_recent(assured, now)
 }
 
 /// Whether these coordinators could go on without the word of all the others.
@@ -301,7 +312,7 @@ fn agreed_era(shared: &Shared) -> u64 {
     }
 }
 
-/// Returns whether more than half of the servers have answered. It also refills a stamp that was wiped.
+/// Returns whether enough servers have answered for a takeover. It also refills a stamp that was wiped.
 async fn visit_all(shared: &Shared, era: u64) -> bool {
     let began = clock::now().moment;
     let raise = Raise::to(shared, Stamp { era, ..stamps::wanted(shared) });
@@ -309,7 +320,7 @@ async fn visit_all(shared: &Shared, era: u64) -> bool {
     let known = &mut *shared.era.known.lock();
     (known.consulted, known.furthest) = (true, round.stamp.last);
     known.tried = known.tried.max(Some(began));
-    round.is_majority
+    round.is_decisive
 }
 
 #[cfg(test)]

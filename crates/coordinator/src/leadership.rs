@@ -141,7 +141,7 @@ fn update_health(
     }
     health.leading = leading;
     health.leader = metrics.current_leader.filter(|_| leading || leaderless_for < LEADER_SILENCE);
-    if *caught_up && health.leader.is_some() {
+    if *caught_up && health.leader.is_some() && !shared.era.is_taking_over() {
         shared.vouched.store(false, Relaxed);
     }
     health.term = metrics.current_term;

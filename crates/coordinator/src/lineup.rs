@@ -47,7 +47,7 @@ pub struct Pool {
     pub listed: usize,
     /// Where each server that is listed by a name was last found, by incarnation.
     pub sockets: BTreeMap<u64, SocketAddr>,
-    /// The [outages](State::outages) of the servers that were left out before any fork began.
+    /// The [outages](State::outages) of the servers that were left out before any takeover began.
     pub excused: BTreeSet<(u64, MapVersion)>,
 }
 
@@ -88,8 +88,9 @@ impl Pool {
 /// Stores the pool of this coordinator's own map, if that is news.
 pub fn follow_pool(shared: &Shared, state: &State, mut pool: Pool) {
     let Lineup { pool: own, takeover, .. } = shared.log.notes().lineup;
+    let is_alone = !takeover.is_pending() && !shared.era.is_taking_over();
     let is_excused = |outage: &(u64, MapVersion)| {
-        own.excused.contains(outage) || !takeover.is_pending() && !pool.has(outage.0)
+        own.excused.contains(outage) || is_alone && !pool.has(outage.0)
     };
     pool.excused = state.outages().filter(is_excused).collect();
     if pool.version >= own.version && pool != (Pool { version: pool.version, ..own }) {

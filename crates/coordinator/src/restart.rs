@@ -167,14 +167,16 @@ async fn take_seat(shared: &Shared, rivals: bool) -> io::Result<()> {
             true => reach_the_stamps(shared).await,
             false => stamps::visit_all(shared, &pool, Raise::default()).await,
         };
-        if !round.is_majority {
+        let must_fence = !seat::one_remains(shared);
+        shared.era.set_blind(must_fence && !round.is_decisive);
+        if !round.is_majority && !must_fence {
             return seat::claim(shared).await;
         }
         let is_outdated = round.stamp.era > shared.log.era();
         shared.era.set_refused(is_outdated);
         // Without rivals, the stamps are those of the others, which may be busy.
         let bound = || if rivals { accounted_for(shared) } else { ANY_ENTRY };
-        if is_outdated || !seat::fence(shared, rivals, bound).await? {
+        if is_outdated || !round.is_decisive || !seat::fence(shared, rivals, bound).await? {
             pause().await;
         }
     }
@@ -233,7 +235,7 @@ async fn pool_shows_no_more(shared: &Shared) -> bool {
     let round = stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
     // A pool that only an older release has used has no stamps.
     let reached = (1, 0)..=takeover::unforked(shared);
-    round.is_majority
+    round.is_decisive
         && reached.contains(&round.stamp.last)
         && lineups.iter().any(|it| it.era >= round.stamp.era)
         && !lineups.iter().any(|it| it.takeover.is_pending())

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::lineup::Lineup;
+use crate::lineup::{self, Lineup};
 use crate::peer::Account;
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp};
@@ -75,6 +75,16 @@ pub type Claims = BTreeMap<u64, Claim>;
 pub fn is_heir(shared: &Shared) -> bool {
     let claims = shared.log.notes().lineup.claims;
     claims.get(&shared.roster.id).is_some_and(|it| it.is_inherited_by(shared.seat))
+}
+
+/// Whether the earlier runs cannot all be going on together, since one that counts this run is an heir,
+/// or the operator has vouched for it. Releases that made no claims need no server for a lease anyway.
+pub fn one_remains(shared: &Shared) -> bool {
+    let (roster, all) = (&shared.roster, restart::accounts(shared).1);
+    let remains = |(id, it): &(u64, Account)| {
+        roster.is_counted_by(it) && (it.vouched || lineup::is_heir(*id, it, &all))
+    };
+    all.iter().any(remains) || all.iter().all(|(_, it)| it.lineup.claims.is_empty())
 }
 
 /// From now on, a later claim to this id ends this run.
@@ -163,8 +173,8 @@ pub async fn fence_late(shared: &Shared) -> io::Result<()> {
     shared.log.note(|notes| begin(&mut notes.lineup)).await
 }
 
-/// One try at shutting out whoever does not know this run's claim. The caller has just seen that more
-/// than half of the servers answer, with no later era and with no stamp past `bound`. With `rivals`, the
+/// One try at shutting out whoever does not know this run's claim. The caller has just seen that
+/// enough servers answer, with no later era and with no stamp past `bound`. With `rivals`, the
 /// earlier run may have a majority already, whose leases must run out.
 pub async fn fence(
     shared: &Shared,
@@ -183,7 +193,7 @@ pub async fn fence(
     let lineup = || shared.log.notes().lineup;
     let round = stamps::visit_all(shared, &lineup().pool, raise).await;
     let is_own = [round.least_era, Some(round.stamp.era)] == [Some(claim.era); 2];
-    let is_marked = round.is_majority && is_own && round.stamp.last <= bound;
+    let is_marked = round.is_decisive && is_own && round.stamp.last <= bound;
     if !is_marked || lineup().claims[&shared.roster.id] != claim {
         return Ok(false);
     }

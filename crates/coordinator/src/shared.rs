@@ -35,7 +35,7 @@ pub struct Shared {
     pub floor: Mutex<Option<LogId>>,
     pub era: era::Watch,
     pub stamps: Stamps,
-    /// The operator's word for the folder, which holds until this run has caught up with a leader.
+    /// The operator's word for the folder, which holds until this run has caught up and taken over.
     pub vouched: AtomicBool,
     /// Its log is a fork that a better one has made void. See [`crate::takeover`].
     pub log_is_void: Notify,

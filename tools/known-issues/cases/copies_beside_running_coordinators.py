@@ -11,6 +11,7 @@ import redis
 import rig
 from connection import Connection
 
+KEYS = [f"key{it}" for it in range(16)]
 OLD_SIDE = 4242  # the group of the processes that are cut off
 CUT = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {OLD_SIDE} tcp dport %s drop; }}; }}"
 
@@ -27,11 +28,12 @@ def case(control):
     for process in cluster.coordinators + cluster.nodes:
         process.wrapper = ["setpriv", f"--regid={OLD_SIDE}", "--keep-groups"]
     with cluster as c:
-        Connection(c.nodes[0]).surely([("SET", "key", "old"), ("GET", "key")])
+        Connection(c.nodes[0]).surely([("SET", key, "old") for key in KEYS])
+        for _ in range(200):  # A value that is often read stays in the node.
+            answer(c.nodes[0], "MGET", *KEYS)
+            rig.sleep(0.01)
         subprocess.run(["nft", CUT % f"{rig.SERVER}-{rig.SERVER + 2}"], check=True)
-        for _ in range(20):  # A value that is often read stays in the node.
-            answer(c.nodes[0], "GET", "key")
-            rig.sleep(0.2)
+        rig.sleep(2)
         c.list = ",".join(f"127.0.0.1:{it.port + 10}" for it in c.coordinators)
         for original in c.coordinators:
             original.kill() if control else original.pause()
@@ -41,10 +43,10 @@ def case(control):
             c.process(f"copy-{original.name}", original.port + 10, *original.argv, "--data", folder, "--coordinators", c.list).start()
         node = c.process("new", rig.NODE + 1, *c.nodes[0].argv, "--coordinators", c.list)
         node.start("--redis", f"127.0.0.1:{node.redis_port}")
-        if not rig.wait(lambda: answer(node, "SET", "key", "new"), 20):
+        if not rig.wait(lambda: all(answer(node, "SET", key, "new") for key in KEYS), 20):
             return False, "the copies took no write"
-        found = rig.wait(lambda: answer(c.nodes[0], "GET", "key"), 3)
-        return found == b"old", f"after the write of b'new', the node that is cut off answered {found}"
+        found = answer(c.nodes[0], "HS.MGET", 1_000_000, *KEYS) or []
+        return b"old" in found, f"after the writes, the node that is cut off gave {found.count(b'old')} old values"
 
 
 rig.main(case)

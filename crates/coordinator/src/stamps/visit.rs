@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::{Raise, Stamp, note};
 use crate::connection::{Connection, within};
 use crate::lineup::Pool;
-use crate::place;
 use crate::shared::Shared;
+use crate::{place, seat};
 
 const LIMIT: Duration = Duration::from_secs(1);
 /// A server closes a connection that has been silent for longer.
@@ -40,6 +40,8 @@ pub struct Round {
     pub least_era: Option<u64>,
     /// More than half of the servers have shown a sound stamp, or the map has none.
     pub is_majority: bool,
+    /// So many have that any earlier coordinators must read one of them to grant a lease.
+    pub is_decisive: bool,
     /// Fewer than half have.
     pub is_blind: bool,
     /// The test for a map that may have forked. Every server in it has shown a sound stamp, or those that
@@ -55,10 +57,12 @@ pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
     let with_an_entry = servers.values().filter(|it| it.last > (0, 0)).count();
     let excused = pool.excused.iter().filter(|(it, _)| !servers.contains_key(it)).count();
     let unread = pool.listed - servers.len() - excused;
+    let is_majority = servers.len() > pool.servers.len() / 2 || pool.listed == 0;
     Round {
         stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
         least_era: found.iter().map(|(_, it)| it.era).min(),
-        is_majority: servers.len() > pool.servers.len() / 2 || pool.listed == 0,
+        is_majority,
+        is_decisive: is_majority && (unread == 0 || seat::one_remains(shared)),
         is_blind: servers.len() * 2 < pool.servers.len(),
         outweighs_the_rest: unread == 0 && !servers.is_empty()
             || unread < with_an_entry

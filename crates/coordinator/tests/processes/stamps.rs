@@ -404,8 +404,11 @@ fn a_node_is_sent_to_the_pool_though_all_coordinators_confirm_each_other() {
 
 /// Copies of their folders may be serving on the other side of the cut.
 #[test]
-fn all_that_are_cut_from_the_pool_grant_no_lease_until_it_answers() {
-    let (group, _servers) = with_servers(3);
+fn all_that_are_cut_from_the_pool_grant_no_lease_until_one_server_answers() {
+    let mut group = Group::new(3);
+    group.cluster.servers = (0..3).map(|nth| group.spare_address(nth)).collect();
+    let _servers = Vec::from_iter(group.cluster.servers.iter().map(|it| memory_server(it)));
+    group.start_all();
     formed(&group);
     let grants_lease = |address| {
         let grant = eventually("it answers", || Node::join(&group).ask_for_lease(address).ok());
@@ -420,7 +423,7 @@ fn all_that_are_cut_from_the_pool_grant_no_lease_until_it_answers() {
         |id| group.view(id).status.problems.concat().contains("whether it has been replaced");
     eventually("all say why", || (0..3).all(says_why).then_some(()));
     assert!(!group.addresses.iter().any(|address| grants_lease(address)));
-    blind::heal(&group, &[0, 1, 2], &group.cluster.servers);
+    blind::heal(&group, &[0, 1, 2], &group.cluster.servers[..1]);
     for address in &group.addresses {
         eventually("it grants a lease", || grants_lease(address).then_some(()));
     }

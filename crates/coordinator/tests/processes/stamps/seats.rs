@@ -220,6 +220,38 @@ fn copies_that_miss_half_of_the_pool_serve_only_once_they_have_shut_the_original
     }
 }
 
+/// One server would do for the originals, since they all confirm each other.
+#[test]
+fn copies_of_all_folders_need_every_server_or_the_operators_word() {
+    for (is_moved, is_vouched_for) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
+        old.cluster.servers = (0..3).map(|nth| old.spare_address(nth)).collect();
+        let _servers = Vec::from_iter(old.cluster.servers.iter().map(|it| memory_server(it)));
+        let targets = Arc::new(Mutex::new(old.addresses.clone()));
+        let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
+        start_behind(&mut old, &proxies, &targets);
+        old.all_serve();
+        witness.commit(&old);
+        formed(&old);
+        pause_at_rest(&old, |_, _| true);
+        (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
+        let missed = &old.cluster.servers[..1];
+        cut(&new, &[0, 1, 2], missed);
+        let listed = if is_moved { new.addresses.clone() } else { proxies };
+        start_behind(&mut new, &listed, &targets);
+        assert_no_node_is_served(&new, "or all if no coordinator has stayed");
+        if is_vouched_for {
+            new.kill(0);
+            let behind = Some(new.addresses[0].clone());
+            let launch = Launch { coordinators: listed, behind, vouch: true, ..new.launch(0) };
+            new.processes[0] = Some(launch.spawn());
+        } else {
+            heal(&new, &[0, 1, 2], missed);
+        }
+        witness.commit(&new);
+    }
+}
+
 /// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
 #[test]
 fn a_folder_that_is_lost_does_not_let_a_replaced_run_count_again() {
