@@ -119,7 +119,11 @@ impl WriteStep<'_> {
                 let record = own.and_then(|(.., record)| record);
                 let batch = self.log(position, old, record, Change::Relocation, unasked());
                 self.ctx.intents.mark(of, self.log.lead() + batch.0);
-                self.shard.cache.get_mut(of.tag()).into_iter().for_each(|it| it.recall(self.ctx, of));
+                self.shard
+                    .cache
+                    .get_mut(of.tag())
+                    .into_iter()
+                    .for_each(|it| it.recall(self.ctx, of));
                 return Ok(());
             }
             // A lost key is refused by every reader.
@@ -230,7 +234,9 @@ impl WriteStep<'_> {
         let may_repeat = |step: &Write| has_ids && (step.id().is_some() || !step.stores());
         let may_begin = |next: &&Queued| {
             &next.key[..] == key
-                && (next.dates.stamp > since || next.write.only_reads() || next.dates == Dates::NONE)
+                && (next.dates.stamp > since
+                    || next.write.only_reads()
+                    || next.dates == Dates::NONE)
                 && (!waits(&next.write) || next.write.steps().iter().all(may_repeat))
         };
         // The first write pays for reading the value, which those after it share. So they have a
