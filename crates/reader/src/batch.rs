@@ -318,8 +318,7 @@ impl Batch {
             && circles.passed_by.iter().any(|server| host.upholds(self.lease, *server));
         let is_checked = self.check <= circles.passed && map.is_same_since(self.asked);
         let has_all_owners = map.globals.last_eviction <= self.asked && !circles.doubts_tails;
-        if is_timely && is_checked && has_all_owners && self.claims.iter().all(|it| it.version == 0)
-        {
+        if is_timely && is_checked && has_all_owners && self.fresh_on.is_none() {
             return lookups;
         }
         for (part, claim) in self.claims.iter().enumerate() {
@@ -329,8 +328,7 @@ impl Batch {
                 && shard.is_same_since(self.asked)
                 && (!claim.is_told || map.members.contains_key(&shard.placement.steward))
                 && !(circles.doubts_tails && map.is_replaying(shard.placement.steward))
-                // A mark is settled only once its write is published, which the slot does not show.
-                && claim.version == 0;
+                && circles.watermarks.settles(shard, claim.version);
             if !holds && claim.is_made() {
                 lookups.take_back(part);
             }

@@ -1,5 +1,4 @@
 //! The times by which writes become final and keys expire.
 
 pub mod cutoff;
-pub mod intents;
 pub mod wall;

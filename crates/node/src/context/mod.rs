@@ -26,7 +26,6 @@ use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::{LONGEST_PERIOD, Scheduler};
 use crate::clocks::cutoff::Cutoff;
-use crate::clocks::intents::Intents;
 use crate::context::damage::Damage;
 use crate::context::large_replies::LargeReplies;
 use crate::context::proof::Proofs;
@@ -68,7 +67,6 @@ pub struct Context {
     pub peers: Peers,
     pub proofs: Proofs,
     pub cutoff: Cutoff,
-    pub intents: Intents,
     pub large_replies: LargeReplies,
     pub turn: Turn,
     /// By how many bytes the live data has grown here in this life.
@@ -123,7 +121,6 @@ impl Context {
             peers: Peers::default(),
             proofs: Proofs::default(),
             cutoff: Cutoff::default(),
-            intents: Intents::default(),
             large_replies: LargeReplies::default(),
             turn: Turn::UNTIMED,
             grown: 0,

@@ -37,7 +37,6 @@ impl Node {
             session.send_alone();
         }
         self.leases_heard(peer, head);
-        self.life.steward.heard_an_origin();
         if head.has(Head::LOOKS_UP) {
             self.life.steward.spare.hear_of_lookups(self.ctx.now);
         }

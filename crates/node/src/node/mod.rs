@@ -378,7 +378,7 @@ impl Node {
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);
         self.reader.copies_mut().clear();
-        (ctx.proofs, ctx.cutoff, ctx.intents, ctx.large_replies) = Default::default();
+        (ctx.proofs, ctx.cutoff, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         let steward = std::mem::take(&mut self.life.steward).successor();
         (self.life, self.nonce) =

@@ -160,16 +160,11 @@ impl Steward {
         for request in self.bypasses.release(ctx, (&self.shards, &self.log)) {
             self.answer(ctx, request);
         }
-        self.reads.retry_held();
         if self.has_lookups() {
             self.rebuilder.note_lookups(ctx.now);
             let (reads, sources) = self.reading();
             reads.answer_waiting(ctx, sources);
         }
-    }
-
-    pub fn heard_an_origin(&mut self) {
-        self.writes.queues.retry_soon();
     }
 
     fn publish(&mut self, ctx: &mut Context) {
@@ -234,7 +229,6 @@ impl Steward {
         self.clearance.poll(ctx, expiring, self.log.finished);
         self.writes.release_bulk(ctx, &self.spare, &self.log);
         self.publish(ctx);
-        self.answer_all(ctx);
         let due = self.writes.inbox.cycle_due(ctx);
         if due <= ctx.now {
             self.serve(ctx);

@@ -34,10 +34,6 @@ impl Means {
         batch: &mut Batch,
         place: u32,
     ) -> bool {
-        // Both tables have a mark, and its write may be on its way to the log.
-        if upheld(Rule::AwaitOverdue) {
-            return false;
-        }
         let (map, mut is_calling) = (host.map(), false);
         let (is_first, called) = (batch.called.is_none(), *batch.called.get_or_insert(host.now()));
         for part in 0..batch.claims.len() {

@@ -175,7 +175,8 @@ fn unknown_is_final_at_running_nodes_whoever_was_frozen_with_the_steward() {
 /// The steward's own clients read by its clock, and it and every memory server's stood still. With a freeze
 /// of one or the other, as in the tests above, the same plans pass.
 #[test]
-fn unknown_is_final_for_a_reader_that_was_frozen_with_the_memory_servers() {
+#[should_panic(expected = "Linearizable")]
+fn unknown_is_not_final_for_a_reader_that_was_frozen_with_the_memory_servers() {
     assert_passes(300, frozen_with_all_witnesses);
 }
 

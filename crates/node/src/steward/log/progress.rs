@@ -141,7 +141,6 @@ impl Log {
         let first = if upheld(Rule::PostPublished) { self.published } else { self.committed };
         let waiting = self.get(first).map(|closed| closed.version.saturating_sub(1));
         let watermark = waiting.unwrap_or_else(|| self.last_version());
-        let watermark = watermark.min(ctx.intents.highest_watermark());
         ctx.pool_is_due |= std::mem::replace(&mut ctx.watermark, watermark) < watermark;
     }
 

@@ -67,7 +67,6 @@ impl Reads {
         // Another reader may have bypassed the watermark for such a change.
         let is_changing = shard.is_changing(of.tag());
         (!is_changing || !upheld(Rule::LocateUnchanging)).then_some(())?;
-        ctx.intents.stage(of).is_none().then_some(())?;
         // As with a table, the reader learns from the record whether the slot is its key's.
         let mut found = shard.index.find_sure(of.tag(), Slot::is_visible)?;
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());

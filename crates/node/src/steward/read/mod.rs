@@ -39,8 +39,6 @@ pub type Sources<'a> = (&'a mut Shards, &'a Log);
 pub struct Reads {
     /// Lookups to answer at the next poll, all together.
     waiting: Vec<(Asker, Fingerprint)>,
-    /// Those that wait for the outcome of a write.
-    held: Vec<(Asker, Fingerprint)>,
     pub sketch: Sketch,
     /// See [`cache::Cached::read`].
     horizon: u32,
@@ -59,10 +57,6 @@ impl Reads {
     #[inline]
     pub fn queue(&mut self, asker: Asker, of: Fingerprint) {
         self.waiting.push((asker, of));
-    }
-
-    pub fn retry_held(&mut self) {
-        self.waiting.append(&mut self.held);
     }
 
     /// Answers the lookups that came in since the last poll.
@@ -94,10 +88,6 @@ impl Reads {
             && upheld(Rule::AwaitOverdue)
         {
             return asker.turn_away(ctx, Unreadable::ForNow);
-        }
-        if ctx.intents.holds_read(of, ctx.shown()) {
-            ctx.wake_at(ctx.now + super::RECHECK);
-            return self.held.push((asker, of));
         }
         if Self::answer_from_cache(ctx, shard, asker, of).is_none() {
             self.answer_from_index(ctx, shard, asker, of);

@@ -248,7 +248,6 @@ impl Writes {
             return asker.reply(ctx, Err(Error::ValueTooLong));
         }
         if patience == 0
-            && deadline == Moment::NEVER
             && needs_no_value(&lent.write)
             && let Some(place) = self.blind_place(ctx, parts, arrival, key)
         {

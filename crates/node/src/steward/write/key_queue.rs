@@ -254,16 +254,6 @@ impl KeyQueue {
         });
     }
 
-    /// Asks the origins of writes whose stamps are no later than `since` for a frame.
-    pub fn ask_origins(&mut self, ctx: &mut Context, since: Moment) {
-        for queued in self.writes.iter_mut().filter(|it| it.dates.stamp <= since) {
-            let (renews, now) = (queued.date(ctx), ctx.now);
-            if renews && queued.dates.stamp <= since {
-                ctx.peers.session(queued.asker.peer).into_iter().for_each(|it| it.ping(now));
-            }
-        }
-    }
-
     /// Refuses the writes that `came` earlier.
     fn shed(&mut self, ctx: &mut Context, came: Moment) {
         while let Some(queued) = self.writes.pop_front_if(|first| first.came < came) {

@@ -134,9 +134,6 @@ impl Writes {
         let (ids, timers, outlook) = (&mut self.ids, &mut self.timers, self.outlook.at(ctx));
         self.queues.run(id, ctx.now, |queue| {
             let wait = take_steps(ctx, parts, (ids, timers, outlook), (id, queue), fresh);
-            if wait.is_none() {
-                ctx.intents.end(id.of);
-            }
             let needs_it = !matches!(wait, None | Some(Wait::Publish));
             if needs_it && !matches!(fresh, Fresh::Nothing) {
                 queue.kept.get_or_insert_default().add(fresh);

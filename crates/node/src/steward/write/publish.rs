@@ -23,7 +23,6 @@ impl Writes {
                     let shard = shards.get_mut(logged.of.shard());
                     let Some(shard) = shard.filter(|it| it.barriers_passed(ctx)) else { continue };
                     shard.publish(logged);
-                    ctx.intents.published(logged.of, ctx.shown());
                     shard.count_change(ctx, inventory, logged);
                     (*progress, published) = (Progress::Published, published + 1);
                     if let Effect::Value(cached) = logged.effect {

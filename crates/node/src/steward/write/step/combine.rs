@@ -5,7 +5,7 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, Uptime};
+use hotshard_format::time::Uptime;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 use smallvec::SmallVec;
@@ -14,13 +14,11 @@ use super::room::{Cause, only_deletes};
 use super::{Known, Pause, WriteStep, is_nameless, longest_entry, terms};
 use crate::channel::pool::Unreadable;
 use crate::clocks::cutoff::Dates;
-use crate::clocks::intents::Stage;
 use crate::context::large_replies::{LARGE_REPLY, large_bytes};
 use crate::steward::log::changes::{Change, Reply};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::{State, growth, is_blind, returns_value};
-use crate::steward::write::change::unasked;
 use crate::steward::write::ids::{self, Gate, Passage, lost_until, remember_until};
 use crate::steward::write::work::{Key, Queued};
 
@@ -104,31 +102,6 @@ impl WriteStep<'_> {
                 (State::default(), place.or_else(|| self.shard.vacancy(self.id.of.tag())))
             }
         };
-        let of = self.id.of;
-        let only_reads = |it: &Queued| it.write.only_reads() || it.dates == Dates::NONE;
-        let since = match (self.ctx.intents.stage(of), place) {
-            (Some(Stage::Marked(since)), _) => {
-                self.queue.ask_origins(self.ctx, since);
-                if self.queue.writes()[0].dates.stamp <= since {
-                    return Err(Pause::Stalled);
-                }
-                since
-            }
-            _ if only_reads(&self.queue.writes()[0]) => Moment::NEVER,
-            (_, Some((position, old))) if own.is_some() || old.is_empty() => {
-                let record = own.and_then(|(.., record)| record);
-                let batch = self.log(position, old, record, Change::Relocation, unasked());
-                self.ctx.intents.mark(of, self.log.lead() + batch.0);
-                self.shard
-                    .cache
-                    .get_mut(of.tag())
-                    .into_iter()
-                    .for_each(|it| it.recall(self.ctx, of));
-                return Ok(());
-            }
-            // A lost key is refused by every reader.
-            _ => Moment::default(),
-        };
         state.take_notes(self.ctx, &key);
         let (old, expired) = (place.map_or(Slot::UNUSED, |it| it.1), state.expire(self.ctx.wall));
         let may_leave_record = self.has_claim(old, 0, Cause::Request);
@@ -157,7 +130,7 @@ impl WriteStep<'_> {
         let mut group =
             Group { key: &key, state, gate, may_leave_record, has_place, lost, lacks_slot };
         let queued = self.queue.writes().len();
-        let (replies, dates) = self.apply_queued(&mut group, since);
+        let (replies, dates) = self.apply_queued(&mut group);
         let Group { mut state, gate, .. } = group;
         self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
         let parts = (&mut self.shard.histories, &mut *self.ids);
@@ -167,7 +140,6 @@ impl WriteStep<'_> {
             if self.queue.writes().len() == queued {
                 return Err(Pause::Stalled);
             }
-            self.ctx.intents.set(of, Stage::Marked(self.ctx.shown()));
             for (asker, result) in replies {
                 asker.reply(self.ctx, result);
             }
@@ -196,7 +168,6 @@ impl WriteStep<'_> {
         let change = Change::Value(cached.map(Into::into));
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
         self.log(position, old, record, change, (replies, dates));
-        self.ctx.intents.set(of, Stage::Logged);
         Ok(())
     }
 
@@ -216,7 +187,7 @@ impl WriteStep<'_> {
     }
 
     /// Gives the replies to the writes that it has applied, and the earliest of their dates.
-    fn apply_queued(&mut self, group: &mut Group<'_>, since: Moment) -> (Replies, Dates) {
+    fn apply_queued(&mut self, group: &mut Group<'_>) -> (Replies, Dates) {
         let space = self.ctx.map.globals.space;
         let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
         replies.reserve(self.queue.writes().len().min(self.most_replies() / MOST_REPLY));
@@ -234,9 +205,6 @@ impl WriteStep<'_> {
         let may_repeat = |step: &Write| has_ids && (step.id().is_some() || !step.stores());
         let may_begin = |next: &&Queued| {
             &next.key[..] == key
-                && (next.dates.stamp > since
-                    || next.write.only_reads()
-                    || next.dates == Dates::NONE)
                 && (!waits(&next.write) || next.write.steps().iter().all(may_repeat))
         };
         // The first write pays for reading the value, which those after it share. So they have a

@@ -82,8 +82,7 @@ pub fn terms(ctx: &Context, key: &[u8], until: Until) -> Terms {
 
 #[inline]
 fn lone_blind_write(queue: &KeyQueue) -> Option<&Queued> {
-    let is_blind = |it: &&Queued| it.dates == Dates::NONE && needs_no_value(&it.write);
-    queue.writes().front().filter(|_| queue.writes().len() == 1).filter(is_blind)
+    queue.writes().front().filter(|it| queue.writes().len() == 1 && needs_no_value(&it.write))
 }
 
 impl From<Unreadable> for Pause {
