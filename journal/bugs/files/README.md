@@ -26,5 +26,6 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [paused-tail-fills-the-disk](paused-tail-fills-the-disk.md) | 2027-01-09 | A paused `tail` filled the disk. |
 | [young-backup-hides-changes](young-backup-hides-changes.md) | 2027-01-09 | A young backup of a ledger hid changes from its consumers. |
 | [second-header-with-a-digit](second-header-with-a-digit.md) | 2027-01-09 | `load` stored a second header whose name had a digit. |
-| [merge-keeps-a-fields-expiry](merge-keeps-a-fields-expiry.md) | 2027-01-09 | `load --merge` keeps a field's expiry against -1 (open). |
-| [older-dump-wins](older-dump-wins.md) | 2027-01-09 | An older dump with more parts wins over a newer one (open). |
+| [merge-keeps-a-fields-expiry](merge-keeps-a-fields-expiry.md) | 2027-01-09 | `load --merge` kept a field's expiry against -1. |
+| [older-dump-wins](older-dump-wins.md) | 2027-01-09 | An older dump with more parts won over a newer one. |
+| [long-text-replaces-a-counter](long-text-replaces-a-counter.md) | 2027-01-09 | `load` let a long remark replace a budget. |

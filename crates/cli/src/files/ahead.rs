@@ -16,8 +16,8 @@ const RUN_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct Parsed {
     bytes: Vec<u8>,
-    /// With where its key and its value begin, and where that ends.
-    rows: vec::IntoIter<(Row<'static>, [usize; 3])>,
+    /// With [the bounds of its bytes](Row::append_to).
+    rows: vec::IntoIter<(Row<'static>, [usize; 4])>,
     notes: Notes,
     /// How the input ends after these rows, if it does.
     pub end: Option<Result<()>>,
@@ -65,9 +65,10 @@ impl<F: FnMut() -> Result<Parsed>> Rows for Runs<F> {
             notes.append(std::mem::take(&mut self.parsed.notes));
         }
         let Parsed { bytes, rows, .. } = &mut self.parsed;
-        Ok(rows.next().map(|(row, [key, value, end])| Row {
+        Ok(rows.next().map(|(row, [key, value, lasting, end])| Row {
             key: bytes[key..value].into(),
-            value: bytes[value..end].into(),
+            value: bytes[value..lasting].into(),
+            lasting: bytes[lasting..end].into(),
             ..row
         }))
     }

@@ -112,10 +112,10 @@ fn note_value(value: &[u8], at: Place, notes: &mut Notes) {
     }
 }
 
-/// Whether the value is short and no counter, as what an export makes of one is, and what people write in its
+/// Whether the value is no counter, as what an export makes of one is, and what people write in its
 /// place: `1200.0`, `12.50`, `$1,200`, `TBD` or `-`. A missing value is not, since it is stored only on request.
 pub fn is_stand_in(value: &[u8]) -> bool {
-    value.len() <= LONGEST_NUMBER && parse_counter(value).is_none() && !is_missing(value)
+    parse_counter(value).is_none() && !is_missing(value)
 }
 
 /// Whether a stand-in would replace a counter. A score that was -1, 0 or 1 may well become a fraction.

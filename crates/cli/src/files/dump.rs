@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file  = "hotshard dump\n" version:u16 era:u64 label block* end
-//! label = part:u32 parts:u32 began_at_ms:u64
+//! label = part:u32 parts:u32 began_at_ms:u64 length:u32 prefixes      those are a hash's names, with empty values
 //! block = length:u32 checksum:u64 entry+        length counts the entries' bytes
 //! end   = 0:u32      checksum:u64
 //! entry = kind:u8 key_length:u16 value_length:u32 expires_at_ms:u64 key value      0 is never
@@ -17,11 +17,12 @@
 //! is the checksum of the label, seeded with the version xor the era, or without a label just that. So a block that is changed, lost, repeated or out of place is caught, and so is
 //! a file that ends early.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hotshard_control::Era;
-use hotshard_format::fields::Fields;
+use hotshard_format::fields::{Fields, FieldsBuf};
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
@@ -71,8 +72,11 @@ impl Earlier {
     }
 }
 
-fn encode(Label { part, parts, began, .. }: Label) -> Vec<u8> {
-    [&part.to_le_bytes()[..], &parts.to_le_bytes(), &began.0.to_le_bytes()].concat()
+fn encode(Label { part, parts, began, prefixes, .. }: &Label) -> Vec<u8> {
+    let prefixes = FieldsBuf::names(prefixes).into_bytes();
+    let length = (prefixes.len() as u32).to_le_bytes();
+    [&part.to_le_bytes()[..], &parts.to_le_bytes(), &began.0.to_le_bytes(), &length, &prefixes]
+        .concat()
 }
 
 pub struct Writer<W> {
@@ -83,7 +87,7 @@ pub struct Writer<W> {
 
 impl<W: Write> Writer<W> {
     pub fn new(mut output: W, label: Label) -> io::Result<Self> {
-        let (Era(era), label) = (label.era, encode(label));
+        let (Era(era), label) = (label.era, encode(&label));
         output.write_all(
             &[&MAGIC[..], &VERSION.to_le_bytes(), &era.to_le_bytes(), &label].concat(),
         )?;
@@ -154,10 +158,21 @@ impl<R: Read> Reader<R> {
         if let Some(era) = reader.era.filter(|_| version >= 5) {
             let [part, parts] = [reader.array()?, reader.array()?].map(u32::from_le_bytes);
             let began = UnixMillis(u64::from_le_bytes(reader.array()?));
-            let label = *reader.label.insert(Label { era, part, parts, began });
+            let prefixes = reader.prefixes()?;
+            let label = reader.label.insert(Label { era, part, parts, began, prefixes });
             reader.checksum = xxh3_64_with_seed(&encode(label), reader.checksum);
         }
         Ok(reader)
+    }
+
+    fn prefixes(&mut self) -> Result<BTreeSet<Vec<u8>>> {
+        const DAMAGED: &str = "the dump is damaged at its start";
+        let length = u32::from_le_bytes(self.array()?) as usize;
+        ensure!(length <= MAX_ROW_BYTES, DAMAGED);
+        let mut bytes = vec![0; length];
+        Self::fill(&mut self.input, &mut self.offset, &mut bytes)?;
+        ensure!(bytes.is_empty() || Fields::new(&bytes).is_whole(), DAMAGED);
+        Ok(Fields::new(&bytes).iter().map(|(name, _)| name.to_vec()).collect())
     }
 
     fn fill(input: &mut R, offset: &mut u64, buffer: &mut [u8]) -> Result<()> {
@@ -199,9 +214,9 @@ impl<R: Read> Reader<R> {
 impl<R: Read> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         if self.taken == self.block.len() && !self.next_block()? {
-            notes
-                .signs
-                .extend(self.label.into_iter().flat_map(|it| [Sign::Start(it), Sign::End(it)]));
+            notes.signs.extend(
+                self.label.iter().flat_map(|it| [Sign::Start, Sign::End].map(|at| at(it.clone()))),
+            );
             return Ok(None);
         }
         let mut rest = &self.block[self.taken..];

@@ -1,7 +1,7 @@
 //! Finds the files of a load among those that Spark, Hive and warehouses leave in a folder.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -38,7 +38,28 @@ pub fn files(paths: &[PathBuf], options: &Options, notes: &mut Notes) -> Result<
     // A shell's `out/*` names the mark too.
     files.retain(|file| paths.len() == 1 || !file.ends_with("_SUCCESS"));
     ensure!(!files.is_empty(), "there are no files with data");
+    if !options.as_written {
+        refuse_replaced(&files)?;
+    }
     Ok(files)
+}
+
+/// A shell's `backup/*` names a kept dump after the one that replaced it, and one of an older release has no label.
+fn refuse_replaced(files: &[PathBuf]) -> Result<()> {
+    let mut names = BTreeMap::new();
+    for file in files {
+        let is_kept = extension(file).starts_with(KEPT);
+        let name = if is_kept { file.with_extension("") } else { file.clone() };
+        if let Some(other) = names.insert(name, file).filter(|other| *other != file) {
+            bail!(
+                "of {} and {}, one is a dump that the other has replaced, so older values could \
+                 win. Name only the one that you mean, or their folder",
+                other.display(),
+                file.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn walk(folder: &Path, options: &Options, notes: &mut Notes) -> Result<Vec<PathBuf>> {

@@ -31,10 +31,9 @@ pub struct Gaps {
     pub expiry: ExpiryGap,
     /// Other hashes in the file have fields that it has not.
     pub fields: bool,
-    /// Whether it has a place for the expiries of fields, and the [bits](field_bit) of those that it leaves blank.
+    /// Whether it has a place for the expiries of fields.
     pub field_expiry: ExpiryGap,
-    pub untimed_fields: u64,
-    /// A value is short and no counter, as what people write in place of one is.
+    /// A value is no counter, as what people write in place of one is.
     pub digits: bool,
 }
 
@@ -72,11 +71,6 @@ impl ExpiryGap {
             *self = Self::Blank;
         }
     }
-}
-
-/// The last bit stands for all further fields.
-pub fn field_bit(nth: usize) -> u64 {
-    1 << nth.min(63)
 }
 
 impl Columns {
@@ -202,20 +196,18 @@ impl Row<'_> {
                 format!("fields would replace the counter {old} of {key}. Mend the row")
             }),
             (Kind::Hash, Kind::Hash) => {
-                let new = Fields::new(&self.value).entries().enumerate();
-                let new = BTreeMap::from_iter(new.map(|(nth, it)| (it.name, (field_bit(nth), it))));
+                let new = BTreeMap::from_iter(Fields::new(&self.value).entries().map(|it| (it.name, it)));
+                let states_expiry = self.states_expiry();
                 let may_be_blank = !self.merges && gaps.field_expiry == ExpiryGap::Blank;
                 Fields::new(live.value).entries().find_map(|old| match new.get(old.name) {
-                    Some((bit, new))
-                        if may_be_blank && gaps.untimed_fields & bit != 0 && new.expires.is_none() && old.expires.is_some() =>
-                    {
+                    Some(new) if may_be_blank && !states_expiry(new) && old.expires.is_some() => {
                         Some(format!(
                             "the expiry of the field {} is missing, so in {key} it would lose the one that \
                              it has. Fill it in, with -1 for none",
                             quoted(old.name)
                         ))
                     }
-                    Some((_, new)) => spoils(new.value, old.value),
+                    Some(new) => spoils(new.value, old.value),
                     None => (gaps.fields && !self.merges).then(|| {
                         let (name, old) = (quoted(old.name), quoted(old.value));
                         format!(

@@ -2,7 +2,6 @@
 //! so one rule judges their missing and doubtful values.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_control::Era;
@@ -13,7 +12,7 @@ use hotshard_format::write::Expiry;
 use indexmap::IndexMap;
 
 use super::expiry::{self, FIELD_EXPIRES};
-use super::gaps::{ExpiryGap, field_bit};
+use super::gaps::ExpiryGap;
 use super::missing::{Cell, SKIP_HINT};
 use super::{Gaps, Notes, Options, Place, Row, doubts, quoted};
 
@@ -46,21 +45,14 @@ impl<'a> Members<'a> {
         if !is_exact {
             doubts::refuse_spoilt_key(&self.key)?;
         }
-        let (field_expiry, untimed_fields) = self.field_gaps();
+        let (field_expiry, lasting) = self.field_gaps();
         let content = self.take_content(is_exact, at, options, notes)?;
         let (expiry, gap) = self.expiry;
         let (value, columns) = (content.is_none(), self.is_short);
-        let mut gaps = Gaps {
-            at,
-            value,
-            columns,
-            expiry: gap,
-            field_expiry,
-            untimed_fields,
-            ..Gaps::default()
-        };
+        let mut gaps = Gaps { at, value, columns, expiry: gap, field_expiry, ..Gaps::default() };
         let (kind, value) = content.unwrap_or_default();
-        let mut row = Row { key: self.key, kind, value, expiry, era: self.era, ..Row::default() };
+        let mut row =
+            Row { key: self.key, kind, value, lasting, expiry, era: self.era, ..Row::default() };
         if gaps.value {
             let key = || format!("{at}: the key {}", quoted(&row.key));
             notes.add(key, "lacks a value, and is left as it is; so are others like it");
@@ -72,17 +64,14 @@ impl<'a> Members<'a> {
         row.within_limits()
     }
 
-    /// Whether the row has a place for fields' expiries, and the fields of which it does not say that they have none.
-    fn field_gaps(&self) -> (ExpiryGap, u64) {
+    /// Whether the row has a place for fields' expiries, and the fields of which it says that they have none.
+    fn field_gaps(&self) -> (ExpiryGap, Bytes<'a>) {
         let Some(expiries) = &self.field_expiries else {
-            return (ExpiryGap::Unmentioned, u64::MAX);
+            return (ExpiryGap::Unmentioned, Bytes::default());
         };
         let lasting =
             expiries.iter().filter(|(_, it)| it.as_written().trim_ascii() == expiry::NEVER);
-        let lasting = BTreeSet::from_iter(lasting.map(|(name, _)| name));
-        let others =
-            self.fields.iter().flatten().enumerate().filter(|(_, it)| !lasting.contains(&it.0));
-        (ExpiryGap::Blank, others.fold(0, |bits, (nth, _)| bits | field_bit(nth)))
+        (ExpiryGap::Blank, FieldsBuf::names(lasting.map(|(name, _)| name)).into_bytes().into())
     }
 
     /// `None` if the row is to be skipped.

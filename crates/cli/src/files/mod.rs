@@ -21,6 +21,7 @@ pub mod steady;
 mod text;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
@@ -29,7 +30,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_control::Era;
-use hotshard_format::fields::Fields;
+use hotshard_format::fields::{Field, Fields};
 use hotshard_format::record::Kind;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Error, Expiry};
@@ -107,6 +108,8 @@ pub struct Row<'a> {
     pub kind: Kind,
     /// A string's bytes, or a hash's encoded fields.
     pub value: Cow<'a, [u8]>,
+    /// The encoded names of the fields that are said to have no expiry, where others are left blank.
+    pub lasting: Cow<'a, [u8]>,
     pub expiry: Expiry,
     /// It is laid over what the key holds, and does not replace it.
     pub merges: bool,
@@ -127,10 +130,10 @@ impl Row<'_> {
         Ok(self)
     }
 
-    /// Appends its key and its value. Returns where each begins, and where the value ends.
+    /// Appends its key, its value and its lasting names. Returns where each begins, and where the last ends.
     #[inline]
-    pub fn append_to(&self, bytes: &mut Vec<u8>) -> [usize; 3] {
-        [&[][..], &self.key, &self.value].map(|part| {
+    pub fn append_to(&self, bytes: &mut Vec<u8>) -> [usize; 4] {
+        [&[][..], &self.key, &self.value, &self.lasting].map(|part| {
             bytes.extend_from_slice(part);
             bytes.len()
         })
@@ -151,6 +154,12 @@ impl Row<'_> {
         if self.expiry == Expiry::Never && !is_stated {
             self.expiry = Expiry::Keep;
         }
+    }
+
+    /// Tells whether the row says when one of its fields expires, or that it never does.
+    pub fn states_expiry(&self) -> impl Fn(&Field<'_>) -> bool {
+        let lasting = BTreeSet::from_iter(Fields::new(&self.lasting).iter().map(|(name, _)| name));
+        move |field| field.expires.is_some() || lasting.contains(field.name)
     }
 
     /// Whether it is from a dump that was not made in this era.

@@ -10,7 +10,13 @@ use super::*;
 mod missing;
 mod pipelines;
 
-const LABEL: label::Label = label::Label { era: Era(7), part: 1, parts: 1, began: UnixMillis(9) };
+const LABEL: label::Label = label::Label {
+    era: Era(7),
+    part: 1,
+    parts: 1,
+    began: UnixMillis(9),
+    prefixes: std::collections::BTreeSet::new(),
+};
 
 #[derive(Parser)]
 struct Flags {

@@ -144,7 +144,8 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let page_keys = pace.as_ref().map_or(PAGE_KEYS, |it| it.step(PACE_STEPS).min(PAGE_KEYS)) as u32;
     let shards = Shards { left: Mutex::new(all), page_keys };
     let mut output = Packing::new(output, &args.file)?;
-    let label = Label { era, part: part.get(), parts: parts.get(), began: files::now() };
+    let prefixes = args.prefix.iter().map(|it| it.as_encoded_bytes().to_vec()).collect();
+    let label = Label { era, part: part.get(), parts: parts.get(), began: files::now(), prefixes };
     let mut writer = match args.format()? {
         Format::Dump => Sink::Dump(Writer::new(output.writer(), label)?),
         Format::Jsonl => Sink::Jsonl(jsonl::dump::Writer::new(output.writer(), label)),

@@ -27,15 +27,16 @@ pub fn write(row: &Row, if_absent: bool) -> Write {
         }
         Kind::String => put(false),
         Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
-        Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
+        Kind::Hash if row.merges && !if_absent => merge(row),
         Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
     }
 }
 
-/// Sets the fields in one change. The key and each field keep their expiry unless they are given one.
-fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
+/// Sets the fields in one change. The key and each field keep their expiry unless the row states it.
+fn merge(row: &Row) -> Write {
+    let (given, expiry, states_expiry) = (Fields::new(&row.value), row.expiry, row.states_expiry());
     let [plain, timed]: [FieldsBuf; 2] = [false, true]
-        .map(|is_timed| given.entries().filter(|it| it.expires.is_some() == is_timed).collect());
+        .map(|is_timed| given.entries().filter(|it| states_expiry(it) == is_timed).collect());
     let put =
         Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
     if timed.fields().is_empty() && expiry == Expiry::Keep {
@@ -68,11 +69,12 @@ pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMi
             .is_some_and(|at| (began.0 + millis..=now.0 + millis + AHEAD_MILLIS).contains(&at.0)),
     };
     let has_fields = || {
+        let states_expiry = row.states_expiry();
         let mut held =
             BTreeMap::from_iter(Fields::new(live.value).entries().map(|it| (it.name, it)));
         let has_all =
             Fields::new(&row.value).entries().all(|field| match held.remove(field.name) {
-                Some(held) if row.merges && field.expires.is_none() => held.value == field.value,
+                Some(held) if row.merges && !states_expiry(&field) => held.value == field.value,
                 Some(held) => (held.value, held.expires) == (field.value, field.expires),
                 None => field.expires.is_some_and(|at| at <= now),
             });

@@ -44,8 +44,8 @@ pub struct Batch {
 /// All of a row but its bytes.
 struct Head {
     hash: u64,
-    /// Where its key and its value begin, and where that ends.
-    bounds: [u32; 3],
+    /// [Those of its bytes](Row::append_to).
+    bounds: [u32; 4],
     kind: Kind,
     expiry: Expiry,
     merges: bool,
@@ -109,7 +109,16 @@ impl Held {
         let part =
             |nth: usize| self.batch.bytes[bounds[nth] as usize..bounds[nth + 1] as usize].into();
         let merges = merges && self.stage != Stage::Replacing;
-        Row { key: part(0), kind, value: part(1), expiry, merges, gaps, era: None }
+        Row {
+            key: part(0),
+            kind,
+            value: part(1),
+            lasting: part(2),
+            expiry,
+            merges,
+            gaps,
+            era: None,
+        }
     }
 
     /// Whether it has yet to be compared with its key.

@@ -107,6 +107,8 @@ fn no_row_takes_a_counter_a_field_or_its_expiry_in_silence() {
     for row in [
         json!({"key": "budget", "value": "12.50"}),
         json!({"key": "budget", "value": "TBD"}),
+        json!({"key": "budget", "value": "to be agreed with the advertiser before the sale"}),
+        json!({"key": "caps", "fields": {"a": "x".repeat(5000), "b": 2}}),
         json!({"key": "budget", "fields": {"a": 1}}),
         json!({"key": "caps", "value": "-"}),
         caps(json!({"a": null, "b": FAR})),
@@ -121,6 +123,51 @@ fn no_row_takes_a_counter_a_field_or_its_expiry_in_silence() {
     let sparse = json!({"key": "caps", "fields": {"a": 3}}).to_string();
     assert!(succeeds(&mut load(&local, "", sparse)).contains("loses the field"));
     assert!(succeeds(&mut load(&local, "", "key,value\ncaps,1\n")).contains("a string and a hash"));
+}
+
+#[test]
+fn a_merge_takes_the_expiry_of_just_the_fields_that_are_said_to_have_none() {
+    let local = Local::start();
+    let names = Vec::from_iter((0..70).map(|nth| format!("f{nth:02}")));
+    ask::<()>(&local, &format!("HSETEX caps PXAT {FAR} FIELDS 70 {} 1", names.join(" 1 ")));
+    let mut fields = json!(serde_json::Map::from_iter(names.into_iter().map(|it| (it, json!(2)))));
+    fields["f00"] = json!(null);
+    let times = json!({"f00": -1, "f02": -1, "f03": null, "f68": -1});
+    let row = json!({"key": "caps", "fields": fields, "field_expires_at_ms": times});
+    succeeds(&mut load(&local, "--merge --skip-missing", row.to_string()));
+    let (asked, far) = ("f00 f01 f02 f03 f68 f69", FAR as i64);
+    assert_eq!(ask::<[i64; 6]>(&local, &format!("HMGET caps {asked}")), [1, 2, 2, 2, 2, 2]);
+    let times = ask::<[i64; 6]>(&local, &format!("HPEXPIRETIME caps FIELDS 6 {asked}"));
+    assert_eq!(times, [far, far, -1, far, -1, far]);
+}
+
+#[test]
+fn dumps_that_may_have_the_same_keys_are_not_loaded_together() {
+    let local = Local::start();
+    ask::<()>(&local, "SET budget:1 5");
+    ask::<()>(&local, "SET cap:1 5");
+    for format in ["dump", "jsonl"] {
+        let together = |all: &[&str]| {
+            let dump = |flags| {
+                succeeds(&mut local.command(&format!("dump out.{format}{flags}")));
+                fs::read(local.path(&format!("out.{format}"))).unwrap()
+            };
+            let dumps = Vec::from_iter(all.iter().map(dump));
+            let names = ["d/a", "d/b", "d/c"].into_iter();
+            dry_run(&Vec::from_iter(names.zip(dumps.iter().map(Vec::as_slice))), "d")
+        };
+        let same = "may have the same keys";
+        assert_refused(together(&["", ""]), same);
+        assert_refused(together(&[" --part 1/2", " --part 2/2", ""]), same);
+        assert_refused(together(&[" --prefix cap:", ""]), same);
+        assert_refused(together(&[" --prefix budget:1 --prefix x", " --prefix bud"]), same);
+        let halves = [" --part 1/2 --prefix cap:", " --part 2/2 --prefix budget:"];
+        assert_refused(together(&halves), "of a dump is missing");
+        assert!(together(&[" --prefix budget:", " --prefix cap:"]).unwrap().contains("2 rows"));
+    }
+    let kept = ["a", "a.kept-1", "b.kept-1"].map(|name| (name, &b"key,value\nk,1\n"[..]));
+    assert_refused(dry_run(&kept, "a a.kept-1"), "that the other has replaced");
+    dry_run(&kept, "a.kept-1 b.kept-1").unwrap();
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! A dump as JSON Lines. Each line names the dump's [`Era`], so it is still known for a dump's after
 //! the file has been split, sorted or filtered.
 //!
-//! In the first line and the last, the [`Label`] follows the era, and then `first`, `last` or both. A dump with
-//! no keys is one line that has nothing else.
+//! In the first line and the last, the [`Label`] follows the era, with each prefix in base64 after a `=`, and then
+//! `first`, `last` or both. A dump with no keys is one line that has nothing else.
 
 use std::borrow::Cow;
 use std::io::{self, Write};
+use std::iter;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hotshard_control::Era;
@@ -49,23 +50,32 @@ impl<W: Write> Writer<W> {
     }
 
     fn end_line(&mut self, lead: &str, places: &str) -> io::Result<()> {
-        let Label { era: Era(era), part, parts, began: UnixMillis(began) } = self.label;
-        writeln!(self.output, r#"{lead}"dump":"{era:016x} {part} {parts} {began} {places}"}}"#)
+        let Label { era: Era(era), part, parts, began: UnixMillis(began), ref prefixes } =
+            self.label;
+        let prefixes = String::from_iter(
+            prefixes.iter().map(|it| format!("={} ", BASE64_STANDARD.encode(it))),
+        );
+        writeln!(
+            self.output,
+            r#"{lead}"dump":"{era:016x} {part} {parts} {began} {prefixes}{places}"}}"#
+        )
     }
 }
 
 /// What the member `dump` says beyond the era.
 pub fn signs(member: &str) -> Option<Vec<Sign>> {
-    let mut words = member.split(' ');
+    let mut words = member.split(' ').peekable();
     let label = Label {
         era: Era(u64::from_str_radix(words.next()?, 16).ok()?),
         part: words.next()?.parse().ok()?,
         parts: words.next()?.parse().ok()?,
         began: UnixMillis(words.next()?.parse().ok()?),
+        prefixes: iter::from_fn(|| words.next_if(|it| it.starts_with('=')))
+            .map(|it| BASE64_STANDARD.decode(&it[1..]).ok())
+            .collect::<Option<_>>()?,
     };
-    Some(
-        words.map(|it| if it == "first" { Sign::Start(label) } else { Sign::End(label) }).collect(),
-    )
+    let sign = |word| if word == "first" { Sign::Start } else { Sign::End }(label.clone());
+    Some(words.map(sign).collect())
 }
 
 /// The same of a line that has only that member.
