@@ -54,7 +54,7 @@ pub struct Head {
     pub bytes: u64,
     #[serde(deserialize_with = "database::appended")]
     pub standing: Standing,
-    /// That of the next block, unless it follows a gap.
+    /// That of the last block.
     #[serde(deserialize_with = "database::appended")]
     pub skipped: u64,
     /// The file that the last block was stored in.
@@ -63,7 +63,7 @@ pub struct Head {
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Birth {
     inode: u64,
     time: Option<SystemTime>,
@@ -88,8 +88,8 @@ pub struct Block {
     pub pages: Vec<Page>,
     #[serde(deserialize_with = "database::appended")]
     pub kept: Option<Kept>,
-    /// Consumers see its number raised by this much. A folder that is new or comes from a backup has forgotten
-    /// numbers that they have seen. It begins with a gap, so there the numbers leap to the time in microseconds.
+    /// Consumers see its number raised by this much. A folder that is new or has gone back may have forgotten
+    /// numbers that they have seen, so after a gap or a restart the numbers leap to the time in microseconds.
     #[serde(deserialize_with = "database::appended")]
     pub skipped: u64,
 }
@@ -179,6 +179,13 @@ fn read_block(database: &Connection, number: u64) -> Result<Option<(Block, u64)>
     sealed.map(|it| Ok((unseal(&number.to_le_bytes(), &it)?, checksum_of(&it)))).transpose()
 }
 
+/// The end of the millisecond in which the last block was stored.
+fn last_time(database: &Connection) -> Result<Option<SystemTime>> {
+    let select = "SELECT time FROM blocks ORDER BY number DESC LIMIT 1";
+    let time = database.query_row(select, [], |row| row.get::<_, u64>(0)).optional();
+    Ok(time.context(DAMAGED)?.map(|it| SystemTime::UNIX_EPOCH + Duration::from_millis(it + 1)))
+}
+
 /// Blocks leave up to half of their pages empty.
 fn used_bytes(database: &Connection) -> Result<u64> {
     let ask = |pragma| database.query_row(pragma, [], |row| row.get::<_, u64>(0));
@@ -215,6 +222,8 @@ pub struct Writer {
     stored: Head,
     /// The oldest block stays until the id clock shows this.
     held_until: u64,
+    /// It has yet to add a block to a folder that another process has written. Nothing in that shows a rollback.
+    is_restart: bool,
 }
 
 impl Writer {
@@ -251,7 +260,12 @@ impl Writer {
         File::open(folder)?.sync_all()?;
         let file = fs::metadata(folder.join(FILE))?;
         let file = Birth { inode: file.ino(), time: file.created().ok() };
-        Ok(Self { database, file, witness, head, stored, held_until: 0 })
+        // Format 1 does not name its file, but only a copy is younger than its last block.
+        if head.file.is_none() && last_time(&database)?.is_some_and(|it| Some(it) < file.time) {
+            head.file = Some(Birth::default());
+        }
+        let is_restart = head.identity != identity;
+        Ok(Self { database, file, witness, head, stored, held_until: 0, is_restart })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -263,12 +277,12 @@ impl Writer {
             block.follows_gap = true;
             block.kept = block.kept.map(|kept| Kept { is_unbroken: true, ..kept });
         }
-        if block.follows_gap {
-            head.file = Some(self.file);
-            head.skipped = head.skipped.max((block.time.0 * 1000).saturating_sub(head.blocks.end));
-        }
-        block.skipped = head.skipped;
         if block.follows_gap || !block.pages.is_empty() {
+            if std::mem::take(&mut self.is_restart) || block.follows_gap {
+                let leap = (block.time.0 * 1000).saturating_sub(head.blocks.end);
+                (head.file, head.skipped) = (Some(self.file), head.skipped.max(leap));
+            }
+            block.skipped = head.skipped;
             let sealed = seal(&head.blocks.end.to_le_bytes(), &block);
             let mut insert = step.prepare_cached("INSERT INTO blocks VALUES (?, ?, ?)")?;
             insert.execute((head.blocks.end, block.time.0, &sealed))?;

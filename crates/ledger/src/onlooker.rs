@@ -2,11 +2,11 @@
 //!
 //! The ledger may then overwrite what is being read. The checksums show that, and the read is made again.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::feed::{Block, Head, LOG, Reader, witnessed};
 
@@ -28,25 +28,45 @@ pub struct Onlooker {
     folder: PathBuf,
     /// It shows the feed as it was just after these signs.
     view: Option<(Reader, Signs)>,
+    /// So many blocks are known to be safe from a power cut.
+    synced: u64,
 }
 
 impl Onlooker {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), view: None }
+        Self { folder: folder.into(), view: None, synced: 0 }
     }
 
-    /// The present head. It leaves out a block that is yet to be synced, which a power cut would take back.
+    /// The present head, once no power cut can take its blocks back.
     pub fn head(&mut self) -> Result<Head> {
-        self.view.take_if(|(_, signs)| *signs != Signs::of(&self.folder));
-        self.read(|reader, signs| {
-            let mut head = reader.head()?;
-            head.blocks.end = head.blocks.end.min(signs.synced.unwrap_or(u64::MAX));
-            Ok(head)
-        })
+        loop {
+            self.view.take_if(|(_, signs)| *signs != Signs::of(&self.folder));
+            let (head, signs) = self.read(|reader, signs| Ok((reader.head()?, signs)))?;
+            if head.blocks.end <= self.synced.max(witnessed(&self.folder).unwrap_or(0)) {
+                return Ok(head);
+            }
+            // The ledger is about to sync the last block, or has died before it could say so.
+            let log = self.folder.join(LOG);
+            if log.exists() {
+                let synced = File::open(&log).and_then(|it| it.sync_data());
+                synced.with_context(|| format!("cannot sync {}", log.display()))?;
+            }
+            // Otherwise this head may be of a commit that is only half written.
+            if signs == Signs::of(&self.folder) || Some(head.blocks.end) <= witnessed(&self.folder)
+            {
+                self.synced = head.blocks.end;
+                return Ok(head);
+            }
+        }
     }
 
     pub fn block(&mut self, number: u64) -> Result<Option<(Block, u64)>> {
         self.read(|reader, _| reader.block(number))
+    }
+
+    #[cfg(test)]
+    pub fn pause_in_a_read(&self) {
+        self.view.as_ref().unwrap().0.pause_in_a_read();
     }
 
     /// An error counts only if the folder has stood still since the view was opened.

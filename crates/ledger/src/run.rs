@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Config, Store, Trouble};
-use hotshard_format::feed::{Group, Page};
+use hotshard_format::feed::{Group, Page, Position};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::Moment;
@@ -52,6 +52,7 @@ pub struct Watch(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     is_storing: AtomicBool,
+    is_closing: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -92,6 +93,10 @@ impl Keeper for Channel {
 
     fn has_stored(&self) -> bool {
         !self.1.0.is_storing.load(Ordering::SeqCst)
+    }
+
+    fn is_closing(&self) -> bool {
+        self.1.0.is_closing.load(Ordering::SeqCst)
     }
 }
 
@@ -195,7 +200,10 @@ impl Parts<'_> {
             if self.stop.load(Ordering::Relaxed) || has_ended() {
                 stopped = stopped.min(now);
                 if self.shared.state.lock().complete >= stopped || now > stopped + HEALTHY_LAG {
-                    return Ok(());
+                    self.shared.is_closing.store(true, Ordering::SeqCst);
+                    if self.is_reported(&writer.head.position) || now > stopped + 2 * HEALTHY_LAG {
+                        return Ok(());
+                    }
                 }
             }
             ensure!(!self.store.has_failed(), "the ledger's node stopped on an internal error");
@@ -208,6 +216,12 @@ impl Parts<'_> {
                 self.shared.is_storing.store(false, Ordering::SeqCst);
             }
         }
+    }
+
+    /// Whether the cluster would know any older state of the folder for one.
+    fn is_reported(self, position: &Position) -> bool {
+        let rows = self.store.with_map(|map| map.feed.ledgers.clone()).unwrap_or_default();
+        rows.get(&position.id).is_none_or(|row| row.stored >= position.number)
     }
 
     fn store_one(self, delivery: Delivery, writer: &mut Writer, timing: &mut Timing) -> Result<()> {

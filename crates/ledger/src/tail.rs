@@ -118,6 +118,11 @@ impl Tail {
         }
     }
 
+    #[cfg(test)]
+    pub fn pause_in_a_read(&self) {
+        self.feed.pause_in_a_read();
+    }
+
     /// Notes that the consumer has all lines so far.
     pub fn save_cursor(&mut self) -> Result<()> {
         let Some((path, stored)) = self.file.as_mut().filter(|it| it.1 != Some(self.cursor)) else {

@@ -99,7 +99,11 @@ fn lines(folder: &Path, cursor: Option<&Path>) -> Result<Vec<Json>> {
     let end = tail.end()?;
     while tail.next(end, &mut out)? {}
     tail.save_cursor()?;
-    Ok(str::from_utf8(&out)?.lines().map(|line| line.parse().unwrap()).collect())
+    parse(&out)
+}
+
+fn parse(out: &[u8]) -> Result<Vec<Json>> {
+    Ok(str::from_utf8(out)?.lines().map(|line| line.parse().unwrap()).collect())
 }
 
 /// Each key's value, which is empty if it is deleted, and the number of its ids.
@@ -302,7 +306,7 @@ fn a_damaged_or_shortened_file_gives_an_error_or_the_truth() {
 #[test]
 fn a_paused_reader_does_not_fill_the_disk() {
     let (mut folder, retention) = (Folder::new(), Retention { bytes: 4 << 20, ..ALL });
-    let paused = Reader::open_unlocked(folder.dir.path()).unwrap();
+    let paused = Tail::open(folder.dir.path(), None).unwrap();
     paused.pause_in_a_read();
     for nth in 1..40 {
         folder.add(spend(1000 * nth, &vec![b'k'; 2 << 20], Some(1)), retention);
@@ -310,6 +314,46 @@ fn a_paused_reader_does_not_fill_the_disk() {
     }
     let bytes = folder.dir.path().join("feed.db-wal").metadata().unwrap().len();
     assert!(bytes < 64 << 20, "the log has outgrown the retention");
+}
+
+/// Runs `store` as a ledger that has yet to witness its blocks, since it stalls or has died.
+fn without_witness(folder: &mut Folder, store: impl FnOnce(&mut Folder)) {
+    let path = folder.dir.path().join("synced");
+    let before = fs::read(&path).unwrap();
+    store(folder);
+    fs::write(path, before).unwrap();
+}
+
+#[test]
+fn a_consumer_gets_the_block_that_a_ledger_stored_as_it_died() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    without_witness(&mut folder, |it| it.add(spend(2, b"a", Some(8)), ALL));
+    let Folder { dir, writer, reader, .. } = folder;
+    drop((writer, reader));
+    assert_eq!(lines(dir.path(), None).unwrap().last().unwrap()["value"], 8);
+}
+
+#[test]
+fn the_places_rise_although_the_feed_is_pruned_past_what_a_consumer_knows() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    let (mut tail, mut out) = (Tail::open(folder.dir.path(), None).unwrap(), Vec::new());
+    let end = tail.end().unwrap();
+    without_witness(&mut folder, |it| {
+        it.fold();
+        it.add(spend(1000, b"a", Some(8)), Retention { bytes: 0, ..ALL });
+        it.add(Block { follows_gap: true, ..spend(1001, b"a", Some(7)) }, ALL);
+    });
+    // Its view is renewed only by this.
+    tail.end().unwrap();
+    while tail.next(end, &mut out).unwrap() {}
+    folder.add(spend(1002, b"a", Some(6)), ALL);
+    let end = tail.end().unwrap();
+    while tail.next(end, &mut out).unwrap() {}
+    let all = parse(&out).unwrap();
+    let places = all.iter().map(|it| (it["block"].as_u64(), it["line"].as_u64()));
+    assert!(places.is_sorted_by(|a, b| a < b) && all.len() == 5, "{all:?}");
 }
 
 #[test]
@@ -336,7 +380,8 @@ fn a_consumer_gets_every_line_while_the_log_is_reused_under_it() {
 }
 
 /// A consumer has one block more than the backup, which is put into new files or over the old ones.
-fn go_on_from_a_backup(in_place: bool) {
+/// Returns what the lines are that it does not skip.
+fn news_after_a_backup(in_place: bool) -> Vec<Json> {
     let mut folder = Folder::new();
     folder.add(spend(1, b"a", Some(9)), ALL);
     let paths = ["feed.db", "feed.db-wal", "synced"].map(|name| folder.dir.path().join(name));
@@ -354,18 +399,22 @@ fn go_on_from_a_backup(in_place: bool) {
     }
     let mut news = lines(dir.path(), None).unwrap();
     news.retain(|line| line["block"].as_u64() > Some(1));
-    let ops = Vec::from_iter(news.iter().map(|line| line["op"].clone()));
-    assert_eq!(ops, ["gap", "spend", "spend"], "the consumer is not told");
+    news.iter().map(|line| line["op"].clone()).collect()
 }
 
 #[test]
 fn a_copy_of_the_folder_goes_on_with_a_gap() {
-    go_on_from_a_backup(false);
+    assert_eq!(news_after_a_backup(false), ["gap", "spend", "spend"]);
 }
 
-/// A known issue, unless the backup is old enough for the cluster to know it.
+#[test]
+fn a_folder_that_is_rolled_back_in_place_gives_no_number_twice() {
+    assert_eq!(news_after_a_backup(true), ["spend", "spend"]);
+}
+
+/// A known issue: if the ledger was killed too soon to tell the cluster, this is just like a restart.
 #[test]
 #[should_panic(expected = "the consumer is not told")]
 fn a_folder_that_is_rolled_back_in_place_goes_on_with_a_gap() {
-    go_on_from_a_backup(true);
+    assert_eq!(news_after_a_backup(true), ["gap", "spend", "spend"], "the consumer is not told");
 }

@@ -6,10 +6,10 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use hotshard_client::{Fields, Kind, Store, Write};
-use hotshard_cluster::Role;
+use hotshard_cluster::{Role, Signal};
 use serde_json::Value;
 
-use crate::support::{Local, Running, eventually, hotshard, succeeds};
+use crate::support::{Local, PATIENCE, Running, eventually, hotshard, succeeds};
 
 const FAR: u64 = 4_000_000_000_000;
 
@@ -178,4 +178,27 @@ fn a_consumer_is_told_when_the_folder_is_replaced_by_a_backup_or_an_empty_one() 
             follower.0.try_wait().unwrap().is_some_and(|status| !status.success())
         });
     }
+}
+
+#[test]
+fn a_consumer_is_told_when_a_stopped_ledger_is_rolled_back_in_place() {
+    let mut local = Local::with(|spec| spec.ledger = vec!["k:".into()]);
+    let restart_after = |local: &mut Local, script: &str| {
+        local.cluster.signal(Role::Ledger, 0, Signal::TERM).unwrap();
+        local.cluster.wait_exit(Role::Ledger, 0, PATIENCE).unwrap();
+        succeeds(Command::new("sh").args(["-c", script]).current_dir(&local.dir));
+        local.cluster.restart(Role::Ledger, 0).unwrap();
+    };
+    lines_up_to(&local, "k:first");
+    restart_after(&mut local, "true");
+    // The ledger reports this at once, and by itself would not report again for a second.
+    lines_up_to(&local, "k:reported");
+    local.cluster.signal(Role::Ledger, 0, Signal::STOP).unwrap();
+    succeeds(Command::new("cp").args(["-r", "ledger-0", "snapshot"]).current_dir(&local.dir));
+    local.cluster.signal(Role::Ledger, 0, Signal::CONT).unwrap();
+    lines_up_to(&local, "k:last");
+    restart_after(&mut local, "cp snapshot/* ledger-0");
+    let all = lines_up_to(&local, "k:after");
+    let mut later = all.iter().skip_while(|line| line["key"] != "k:reported");
+    assert_eq!(later.find(|line| line["key"] != "k:reported").unwrap()["op"], "gap", "{all:?}");
 }

@@ -102,5 +102,6 @@ fn a_folder_of_format_1_is_read_whole_and_can_be_added_to() {
     writer.commit(Block { kept, ..spend(1, b"budget:1", Some(699)) }, ALL, 0).unwrap();
     let reader = Reader::open(path).unwrap();
     Values::create(path, &reader).unwrap().fold(&reader).unwrap();
-    check("699", 2, 4);
+    check("699", 2, 5);
+    assert_eq!(lines(path, None).unwrap()[3]["op"], "gap", "it is a copy");
 }

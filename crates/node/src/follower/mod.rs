@@ -86,6 +86,11 @@ pub trait Keeper: Send {
 
     /// Whether the last delivery is safe from a power cut.
     fn has_stored(&self) -> bool;
+
+    /// Whether it takes no more pages, and only waits for the map to learn how far it has come.
+    fn is_closing(&self) -> bool {
+        false
+    }
 }
 
 pub struct Follower {
@@ -247,14 +252,17 @@ impl Follower {
         }
         if self.keeper.has_stored() {
             let row = &ctx.map.feed.ledgers[&self.position.id];
-            if !(row.node == ctx.me && self.past.is_empty()) && self.proposing.proposal_due(ctx.now)
-                || row.stored < self.position.number && self.reporting.due(ctx.now, REPORT)
+            let (has_news, is_closing) =
+                (row.stored < self.position.number, self.keeper.is_closing());
+            let is_urgent = row.node != ctx.me || !self.past.is_empty() || has_news && is_closing;
+            if is_urgent && self.proposing.proposal_due(ctx.now)
+                || has_news && self.reporting.due(ctx.now, REPORT)
             {
                 let (id, number) = (self.position.id, self.position.number);
                 let topics = self.past.clone();
                 ctx.proposals.push(Proposal::Feed(FeedProposal::Stored { id, number, topics }));
             }
-            if self.delivering.due(ctx.now, DELIVERY) {
+            if !is_closing && self.delivering.due(ctx.now, DELIVERY) {
                 self.deliver_pages(ctx);
             }
         }
