@@ -28,3 +28,5 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [second-header-with-a-digit](second-header-with-a-digit.md) | 2027-01-09 | `load` stored a second header whose name had a digit. |
 | [merge-keeps-a-fields-expiry](merge-keeps-a-fields-expiry.md) | 2027-01-09 | `load --merge` keeps a field's expiry against -1 (open). |
 | [older-dump-wins](older-dump-wins.md) | 2027-01-09 | An older dump with more parts wins over a newer one (open). |
+| [tail-trusts-the-witness](tail-trusts-the-witness.md) | 2027-01-10 | `tail` misnumbered a gap, and left out a crashed ledger's last block. |
+| [rollback-reuses-numbers](rollback-reuses-numbers.md) | 2027-01-10 | A ledger that was rolled back in place gave numbers twice. |
