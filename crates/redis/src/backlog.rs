@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use hotshard_client::Moment;
+use hotshard_client::{Moment, REQUEST_LIMIT};
 
 use crate::waiting::LONGEST_WAIT;
 
@@ -14,18 +14,29 @@ use crate::waiting::LONGEST_WAIT;
 const FEW_BYTES: usize = 1 << 10;
 /// The silence that ends a longer backlog, and the time after the pause by which it must have begun.
 pub const QUIET: Duration = Duration::from_secs(1);
-/// After a pause of up to this, a backlog needs no silence, and ends [`QUIET`] later if the port has caught up with it.
+/// After a pause of up to this, only a full socket needs that silence, and only for its writes.
 const SHORT_PAUSE: Duration = Duration::from_millis(1150);
+
+/// What a socket had received as the node woke.
+#[derive(Clone, Copy)]
+pub struct Received {
+    /// With TLS it counts too many.
+    pub bytes: usize,
+    /// Whether it is known to have had room for all that was sent.
+    pub had_room: bool,
+}
 
 pub struct Backlog {
     /// How long the node has stood still since the first of them may have been sent.
-    pub pause: Duration,
+    pause: Duration,
     woke: Moment,
-    /// How many more bytes were in the socket then. With TLS it counts too many.
+    /// How many more bytes were in the socket then.
     unread: usize,
     silence: Duration,
+    /// Whether the socket may have made the client or a proxy hold some back.
+    was_full: bool,
     idle_since: Option<Moment>,
-    has_caught_up: bool,
+    first_write: Option<Moment>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -42,34 +53,55 @@ impl Backlog {
         bytes > FEW_BYTES
     }
 
-    /// `unread` bytes are in the socket, as the node wakes from `pause`.
-    pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Moment) -> Self {
-        let silence = if Self::may_go_on_behind(unread) { QUIET } else { Duration::ZERO };
-        let new =
-            Self { pause, woke: now, unread, silence, idle_since: None, has_caught_up: false };
-        match earlier {
-            Some(old) if old.pause > SHORT_PAUSE => Self {
-                pause: old.pause + pause,
-                woke: old.woke,
-                silence: silence.max(old.silence),
-                ..new
-            },
-            // Short pauses add up only against bytes that have surely waited through them all.
-            Some(old) if old.unread > 0 => {
-                Self { pause: old.pause + pause, silence: silence.max(old.silence), ..new }
-            }
-            _ => new,
+    /// The node wakes from `pause`.
+    pub fn new(earlier: Option<Self>, pause: Duration, received: Received, now: Moment) -> Self {
+        let is_long = Self::may_go_on_behind(received.bytes);
+        let new = Self {
+            pause,
+            woke: now,
+            unread: received.bytes,
+            silence: if is_long { QUIET } else { Duration::ZERO },
+            was_full: is_long && !received.had_room,
+            idle_since: None,
+            first_write: None,
+        };
+        let Some(old) = earlier else { return new };
+        let both = Self {
+            pause: old.pause + pause,
+            silence: new.silence.max(old.silence),
+            was_full: new.was_full || old.was_full,
+            first_write: old.first_write,
+            ..new
+        };
+        // Short pauses add up only against bytes that have surely waited through them all.
+        if old.pause > SHORT_PAUSE {
+            Self { woke: old.woke, ..both }
+        } else if old.unread > 0 {
+            both
+        } else if old.is_too_old_for_writes() {
+            Self { pause: old.pause.max(pause), ..both }
+        } else {
+            new
         }
+    }
+
+    /// How long a write that is taken now counts as having waited.
+    pub fn charge(&self) -> Duration {
+        if self.is_too_old_for_writes() { REQUEST_LIMIT } else { self.pause }
     }
 
     /// Whether it has to end with a silence, or else with its connection. A client that sends more
     /// whenever it gets replies falls silent only if it gets none.
     pub fn holds_replies(&self) -> bool {
-        self.pause > SHORT_PAUSE && !self.silence.is_zero()
+        self.needs_silence_since().is_some() && !self.silence.is_zero()
     }
 
     pub fn read(&mut self, bytes: usize) {
         self.unread = self.unread.saturating_sub(bytes);
+    }
+
+    pub fn took_write(&mut self, now: Moment) {
+        self.first_write.get_or_insert(now);
     }
 
     /// `is_idle` says that every command so far has been taken.
@@ -77,14 +109,60 @@ impl Backlog {
         let since = self.idle_since.or(is_idle.then_some(now));
         self.idle_since = since.filter(|_| is_idle);
         self.unread = if is_idle { 0 } else { self.unread };
-        self.has_caught_up |= is_idle;
         if since.is_some_and(|since| now - since >= self.silence) {
-            Verdict::Ended
-        } else if !is_idle && now - self.woke >= QUIET {
-            let longest = if self.has_caught_up { SHORT_PAUSE } else { LONGEST_WAIT };
-            if self.pause > longest { Verdict::Endless } else { Verdict::Ended }
-        } else {
-            Verdict::Lasts
+            return Verdict::Ended;
         }
+        if is_idle || now - self.woke < QUIET {
+            return Verdict::Lasts;
+        }
+        let is_past = self.pause <= LONGEST_WAIT || self.unread == 0;
+        match self.needs_silence_since() {
+            Some(since) if now - since >= QUIET => Verdict::Endless,
+            None if is_past && !self.is_too_old_for_writes() => Verdict::Ended,
+            _ => Verdict::Lasts,
+        }
+    }
+
+    /// An empty socket does not end that, since it is empty whenever a proxy takes its time.
+    fn is_too_old_for_writes(&self) -> bool {
+        self.pause > if self.was_full { LONGEST_WAIT } else { SHORT_PAUSE }
+    }
+
+    fn needs_silence_since(&self) -> Option<Moment> {
+        let since = if self.pause > SHORT_PAUSE { Some(self.woke) } else { self.first_write };
+        since.filter(|_| self.is_too_old_for_writes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A command comes every 100 ms after a pause, and each from `writes_from` on is a write.
+    /// Returns how the backlog ends, and at which command.
+    fn ending(pause: u64, had_room: bool, writes_from: u32) -> Option<(Verdict, u32)> {
+        let (woke, received) = (hotshard_client::moment(), Received { bytes: 20_000, had_room });
+        let mut backlog = Backlog::new(None, Duration::from_millis(pause), received, woke);
+        (0..100).find_map(|count| {
+            let now = woke + count * Duration::from_millis(100);
+            let verdict = backlog.review(false, now);
+            if count >= writes_from {
+                assert!(had_room || backlog.charge() == REQUEST_LIMIT);
+                backlog.took_write(now);
+            }
+            backlog.review(true, now);
+            (verdict != Verdict::Lasts).then_some((verdict, count))
+        })
+    }
+
+    #[test]
+    fn a_short_pause_ends_only_a_connection_that_was_full_and_keeps_writing() {
+        for pause in [600, 1100] {
+            assert!(ending(pause, true, 0) == Some((Verdict::Ended, 10)));
+            assert!(ending(pause, false, u32::MAX).is_none());
+            assert!(ending(pause, false, 0) == Some((Verdict::Endless, 10)));
+            assert!(ending(pause, false, 50) == Some((Verdict::Endless, 60)));
+        }
+        assert!(ending(1200, true, u32::MAX) == Some((Verdict::Endless, 10)));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hotshard_client::{Account, Done, Job, Moment, REQUEST_LIMIT};
 
 use crate::backend::Backend;
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Received};
 use crate::budget::{Budget, Share};
 use crate::census::Census;
 use crate::commands::{Context, Facts, Roster, Server, Session};
@@ -154,7 +154,8 @@ impl Connection {
     }
 
     /// The node has stood still for this long, in or after the turn that began at `since`.
-    pub fn woke(&mut self, pause: Duration, since: Moment, now: Moment) {
+    /// If its host `was_frozen` too, no socket took anything meanwhile.
+    pub fn woke(&mut self, pause: Duration, was_frozen: bool, since: Moment, now: Moment) {
         let unread = self.stream.unread();
         self.readable |= unread > 0;
         // A full socket may have been emptied before the pause was known: by the turn that it came in,
@@ -162,7 +163,8 @@ impl Connection {
         let (at, bytes) = self.last_read;
         let drained = if at >= since { bytes } else { 0 };
         if !self.is_idle() || drained > 0 {
-            self.waiting.woke(pause, unread + drained, now);
+            let had_room = !was_frozen && drained == 0 && self.stream.has_had_room();
+            self.waiting.woke(pause, Received { bytes: unread + drained, had_room }, now);
         }
     }
 
@@ -177,7 +179,11 @@ impl Connection {
             self.waiting.readable(self.readable, now);
         }
         if self.wants_commands(&shared.budget) {
+            let carried = self.schedule.carried();
             self.take_commands(shared, now);
+            if self.schedule.carried() > carried {
+                self.waiting.took_write(now);
+            }
         }
         self.review_backlog(now);
         let id = u64::from(self.id) << 32;

@@ -55,6 +55,7 @@ pub struct EventLoop<B> {
     accepting: bool,
     /// How long the clients that are not yet accepted may have waited for a node that stood still.
     paused: Duration,
+    was_frozen: bool,
     connections: HashMap<u32, Connection>,
     surplus: Surplus,
     last_id: u32,
@@ -75,6 +76,7 @@ impl<B: Backend> EventLoop<B> {
             listener: Some(listener),
             accepting: false,
             paused: Duration::ZERO,
+            was_frozen: false,
             connections: HashMap::default(),
             surplus: Surplus::new(),
             last_id: 0,
@@ -103,9 +105,7 @@ impl<B: Backend> EventLoop<B> {
             let was_frozen = std::mem::replace(&mut frozen, self.shared.backend.frozen());
             let pause = now - last_turn + (frozen - was_frozen);
             if pause > PAUSE {
-                // What was read longer ago has been followed by the silence that ends a backlog.
-                let since = if frozen > was_frozen { last_turn.before(QUIET) } else { last_turn };
-                self.wake_from(pause, since, now);
+                self.wake_from(pause, frozen > was_frozen, last_turn, now);
             }
             if self.listener.is_some() && self.mailbox.stop.load(Ordering::Relaxed) {
                 self.wind_up();
@@ -136,8 +136,11 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn wake_from(&mut self, pause: Duration, since: Moment, now: Moment) {
-        self.connections.values_mut().for_each(|connection| connection.woke(pause, since, now));
+    fn wake_from(&mut self, pause: Duration, was_frozen: bool, last_turn: Moment, now: Moment) {
+        // What was read longer ago has been followed by the silence that ends a backlog.
+        let since = if was_frozen { last_turn.before(QUIET) } else { last_turn };
+        self.connections.values_mut().for_each(|one| one.woke(pause, was_frozen, since, now));
+        self.was_frozen |= was_frozen;
         (self.paused, self.accepting) = (self.paused + pause, true);
     }
 
@@ -227,7 +230,7 @@ impl<B: Backend> EventLoop<B> {
             if let Err(error) = listener.accept().and_then(|stream| self.admit(stream, now)) {
                 self.accepting = false;
                 match error.kind() {
-                    ErrorKind::WouldBlock => self.paused = Duration::ZERO,
+                    ErrorKind::WouldBlock => (self.paused, self.was_frozen) = Default::default(),
                     _ => tracing::warn!(%error, "cannot accept a Redis client"),
                 }
             }
@@ -251,7 +254,7 @@ impl<B: Backend> EventLoop<B> {
         self.shared.roster.insert(id, Client::new(stream.peer(), now));
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
-            connection.woke(self.paused, now, now);
+            connection.woke(self.paused, self.was_frozen, now, now);
         }
         self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;

@@ -8,6 +8,11 @@ use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
 use rustls::ServerConnection;
 
+/// The place of `tcpi_rcv_wnd`, the window that the client was last offered, in `tcp_info` since Linux 6.2.
+const WINDOW_WORD: usize = 58;
+/// A window of this many bytes outlasts the segments whose acknowledgement is still delayed.
+const OPEN_WINDOW: u32 = 16 << 10;
+
 pub enum Stream {
     Tcp(TcpStream),
     Unix(UnixStream),
@@ -47,6 +52,19 @@ impl Stream {
         };
         // A socket that cannot say has failed, and brings no more commands.
         rustix::io::ioctl_fionread(self.socket()).unwrap_or(0) as usize + decrypted
+    }
+
+    /// Whether the socket is known to have taken all that was sent since it was last read.
+    pub fn has_had_room(&self) -> bool {
+        // A Unix socket is bounded by its sender's buffer, which cannot be seen from here.
+        let (Self::Tcp(socket) | Self::Tls(socket, _)) = self else { return false };
+        let memory = words_of(socket, libc::SOL_SOCKET, libc::SO_MEMINFO);
+        let [used, size, drops] =
+            [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_RCVBUF, libc::SK_MEMINFO_DROPS]
+                .map(|field| memory[field as usize]);
+        let window = words_of(socket, libc::IPPROTO_TCP, libc::TCP_INFO)[WINDOW_WORD];
+        // The window stays open while half of the buffer is free, and short segments keep it so for longer.
+        drops == 0 && (used < size / 2 || window >= OPEN_WINDOW)
     }
 
     /// Whether a client that has only just been accepted can have sent commands.
@@ -128,5 +146,34 @@ impl Stream {
                 tls.write_tls(socket).and_then(|_| socket.shutdown(Shutdown::Write))
             }
         };
+    }
+}
+
+/// A socket's option that consists of words. Those that the kernel does not give are zero.
+fn words_of(socket: &TcpStream, level: libc::c_int, name: libc::c_int) -> [u32; 64] {
+    let mut words = [0; 64];
+    let (at, mut length) = (words.as_mut_ptr().cast(), size_of_val(&words) as libc::socklen_t);
+    // SAFETY: the socket is open, and at most `length` bytes are written.
+    unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, at, &mut length) };
+    words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_socket_has_had_room_only_until_its_sender_must_wait() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut stream = Stream::Tcp(TcpStream::from_std(listener.accept().unwrap().0));
+        sender.write_all(&[0; 4000]).unwrap();
+        while stream.unread() < 4000 {
+            std::thread::yield_now();
+        }
+        assert!(stream.has_had_room());
+        sender.set_write_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+        while sender.write(&[0; 4000]).is_ok() {}
+        assert!(!stream.has_had_room());
     }
 }

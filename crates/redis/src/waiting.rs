@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_client::{LEAST_WRITE_TIME, Moment, REQUEST_LIMIT};
 
-use crate::backlog::{Backlog, Verdict};
+use crate::backlog::{Backlog, Received, Verdict};
 
 /// A longer wait for room in the schedule is a stall, and counts in full against the commands that
 /// were read before it.
@@ -60,9 +60,14 @@ impl Waiting {
         self.held_since.is_some() || self.unread_since.is_some_and(|since| now - since >= BEHIND)
     }
 
-    /// The node has stood still for `pause`, and has commands or `unread` bytes from before.
-    pub fn woke(&mut self, pause: Duration, unread: usize, now: Moment) {
-        self.backlog = Some(Backlog::new(self.backlog.take(), pause, unread, now));
+    /// The node has stood still for `pause`, and has commands or bytes from before.
+    pub fn woke(&mut self, pause: Duration, received: Received, now: Moment) {
+        self.backlog = Some(Backlog::new(self.backlog.take(), pause, received, now));
+    }
+
+    /// A write is among the commands that were taken.
+    pub fn took_write(&mut self, now: Moment) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.took_write(now));
     }
 
     /// Looks whether the commands from before a pause have ended. Returns false if that cannot be
@@ -89,7 +94,7 @@ impl Waiting {
         // arrived at times that cannot be told.
         let queued = self.arrived.map(|at| now - at).filter(|queued| *queued < REQUEST_LIMIT);
         let queued = queued.unwrap_or_default().min(REQUEST_LIMIT - LEAST);
-        let paused = self.backlog.as_ref().map_or(Duration::ZERO, |backlog| backlog.pause);
+        let paused = self.backlog.as_ref().map_or(Duration::ZERO, Backlog::charge);
         let for_write = queued.min(LONGEST_WAIT).max(paused);
         let [read, write] = [queued, for_write]
             .map(|waited| now + REQUEST_LIMIT.saturating_sub(self.stalled.max(waited)));

@@ -23,3 +23,4 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [short-pause-disconnects](short-pause-disconnects.md) | 2027-01-09 | A pause of 0.7 s disconnected a client that kept sending. |
 | [stop-waits-twice](stop-waits-twice.md) | 2027-01-09 | A stop waited twice for a client that did not read. |
 | [full-tls-port-gives-no-reason](full-tls-port-gives-no-reason.md) | 2027-01-09 | A full TLS port closed clients with no reason. |
+| [late-write-after-short-pause](late-write-after-short-pause.md) | 2027-01-10 | A write that a proxy held back applied late after a pause of 1 s. |

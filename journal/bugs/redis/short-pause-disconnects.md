@@ -22,4 +22,4 @@ The limit is 1.15 s again, for a connection whose socket the port has emptied si
 
 ## The cost
 
-After a pause of 0.55 to 1.15 s, a write that a proxy holds back for a further second is taken for new, as any that the network delays is.
+It let [a held write apply late](late-write-after-short-pause.md), and that entry has the rule that replaced this one. The script is back, too.

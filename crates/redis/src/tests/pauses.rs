@@ -9,7 +9,11 @@ use super::fake::Rig;
 use super::sockets::{certificate, over_tls};
 
 fn pause(rig: &Rig) {
-    rig.state().pause = Some(Duration::from_secs(3));
+    pause_for(rig, Duration::from_secs(3));
+}
+
+fn pause_for(rig: &Rig, time: Duration) {
+    rig.state().pause = Some(time);
     rig.until(|rig| rig.state().pause.is_none());
 }
 
@@ -36,10 +40,10 @@ fn no_write_that_was_held_back_behind_a_full_socket_applies_after_a_pause() {
     let value = "v".repeat(1000);
     let writes = (0..20_000).flat_map(|key| encode(&["SET", &key.to_string(), &value]));
     let writes = Vec::from_iter(writes);
-    for (piece, gap) in [(writes.len(), 0), (1 << 20, 150)] {
+    for (seconds, piece, gap) in [(3, writes.len(), 0), (3, 1 << 20, 150), (1, 1 << 20, 150)] {
         let mut client = rig.client();
         assert_eq!(client.ask("PING"), "+PONG");
-        pause(&rig);
+        pause_for(&rig, Duration::from_secs(seconds));
         let replies = trickle(client, &writes, piece, Duration::from_millis(gap));
         assert!(replies.starts_with("-TRYAGAIN") && !replies.contains("+OK"));
         assert_eq!(rig.state().keys.len(), 0);
