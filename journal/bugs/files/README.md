@@ -29,3 +29,5 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [merge-keeps-a-fields-expiry](merge-keeps-a-fields-expiry.md) | 2027-01-09 | `load --merge` kept a field's expiry against -1. |
 | [older-dump-wins](older-dump-wins.md) | 2027-01-09 | An older dump with more parts won over a newer one. |
 | [long-text-replaces-a-counter](long-text-replaces-a-counter.md) | 2027-01-09 | `load` let a long remark replace a budget. |
+| [tail-trusts-the-witness](tail-trusts-the-witness.md) | 2027-01-10 | `tail` misnumbered a gap, and left out a crashed ledger's last block. |
+| [rollback-reuses-numbers](rollback-reuses-numbers.md) | 2027-01-10 | A ledger that was rolled back in place gave numbers twice. |
