@@ -160,14 +160,19 @@ pub async fn reach_the_stamps(shared: &Shared) -> Round {
 async fn take_seat(shared: &Shared, rivals: bool) -> io::Result<()> {
     while !seat::is_heir(shared) {
         let Lineup { pool, takeover, .. } = shared.log.notes().lineup;
+        let must_fence = pool.listed > 0 && !seat::one_remains(shared);
         if pool.listed == 0 || takeover.is_pending() || !has_majority(shared) {
-            return seat::claim(shared).await;
+            if !must_fence {
+                shared.era.set_blind(false);
+                return seat::claim(shared).await;
+            }
+            pause().await;
+            continue;
         }
         let round = match rivals {
             true => reach_the_stamps(shared).await,
             false => stamps::visit_all(shared, &pool, Raise::default()).await,
         };
-        let must_fence = !seat::one_remains(shared);
         shared.era.set_blind(must_fence && !round.is_decisive);
         if !round.is_majority && !must_fence {
             return seat::claim(shared).await;

@@ -221,9 +221,8 @@ fn copies_that_miss_half_of_the_pool_serve_only_once_they_have_shut_the_original
 }
 
 /// One server would do for the originals, since they all confirm each other.
-#[test]
-fn copies_of_all_folders_need_every_server_or_the_operators_word() {
-    for (is_moved, is_vouched_for) in [(false, false), (false, true), (true, false), (true, true)] {
+fn start_copies_that_miss_one_server(is_moved: bool) {
+    for is_vouched_for in [false, true] {
         let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
         old.cluster.servers = (0..3).map(|nth| old.spare_address(nth)).collect();
         let _servers = Vec::from_iter(old.cluster.servers.iter().map(|it| memory_server(it)));
@@ -239,7 +238,7 @@ fn copies_of_all_folders_need_every_server_or_the_operators_word() {
         cut(&new, &[0, 1, 2], missed);
         let listed = if is_moved { new.addresses.clone() } else { proxies };
         start_behind(&mut new, &listed, &targets);
-        assert_no_node_is_served(&new, "or all if no coordinator has stayed");
+        assert_no_node_is_served(&new, "shut out any");
         if is_vouched_for {
             new.kill(0);
             let behind = Some(new.addresses[0].clone());
@@ -250,6 +249,16 @@ fn copies_of_all_folders_need_every_server_or_the_operators_word() {
         }
         witness.commit(&new);
     }
+}
+
+#[test]
+fn copies_behind_the_old_addresses_need_every_server_or_the_operators_word() {
+    start_copies_that_miss_one_server(false);
+}
+
+#[test]
+fn copies_at_new_addresses_need_every_server_or_the_operators_word() {
+    start_copies_that_miss_one_server(true);
 }
 
 /// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
