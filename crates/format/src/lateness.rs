@@ -121,7 +121,7 @@ impl Reading {
     }
 
     /// Whether it is under half as far behind as a late part.
-    fn is_prompt(self, slack: Duration) -> bool {
+    pub fn is_prompt(self, slack: Duration) -> bool {
         !Self { own: self.own + self.excess(), ..self }.is_late(slack)
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::lateness::Reading;
 use hotshard_format::time::{Moment, UnixMillis};
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +80,8 @@ pub struct Reach {
     pub usual_stall: Duration,
     /// The members that it reaches only through a third.
     pub relayed_peers: Vec<Incarnation>,
+    /// The members that can be stewards and are not prompt towards it, each beside the rest.
+    pub slow_peers: Vec<(Incarnation, Reading)>,
 }
 
 /// How a member's link to a memory server has lately done.

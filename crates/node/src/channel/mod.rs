@@ -35,4 +35,5 @@ pub mod pool;
 pub mod read_leases;
 pub mod scheduler;
 pub mod session;
+mod transit;
 pub mod window;

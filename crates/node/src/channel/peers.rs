@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, Seat};
+use hotshard_format::lateness::{LINK_SLACK, Reading};
 use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
 use hotshard_format::time::{ASK_EVERY, LEASE, Moment};
@@ -159,6 +160,15 @@ impl Peers {
         let mut suspects = Vec::from_iter(suspects.map(|it| it.peer.incarnation));
         suspects.sort_unstable();
         suspects
+    }
+
+    /// The members that can be stewards, and whose frames take far longer than the others'.
+    pub fn slow(&self) -> Vec<(Incarnation, Reading)> {
+        let others = self.all().filter(|it| it.may_steward && it.peer != self.me);
+        let (ids, times): (Vec<_>, Vec<_>) =
+            others.filter_map(|it| Some((it.peer.incarnation, it.transit.least()?))).unzip();
+        let readings = ids.into_iter().zip(Reading::of_each(&times));
+        readings.filter(|(_, it)| !it.is_prompt(LINK_SLACK)).collect()
     }
 
     #[inline]

@@ -61,6 +61,7 @@ impl Node {
         let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
         let Some(session) = ctx.peers.session(peer) else { return };
+        session.transit.note(head, shown);
         if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
             // The writes that this makes overdue lose only a round trip.
             ctx.cutoff.raise(shown);

@@ -128,6 +128,7 @@ impl Node {
         Reach {
             silent_peers: ctx.peers.suspects(ctx.now),
             relayed_peers: ctx.peers.relayed(),
+            slow_peers: ctx.peers.slow(),
             silent_servers: ctx.pool.silent(ctx.now),
             links: ctx.pool.links(ctx.now),
             usual_stall: self.reporter.usual_stall(),

@@ -98,17 +98,19 @@ fn a_late_node_gives_up_its_shards_once_and_condemns_no_server() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it kept its shards")]
 fn a_node_that_is_late_only_towards_nodes_gives_up_its_shards() {
-    let tally = assert_passes(1, |seed| {
-        let mut plan = cluster(seed);
-        let slow = Slowness { delay: 40 * MILLI, course: Course::AmongNodes, span: SPAN };
-        plan.scenes = vec![at(200, node(0), &[(0, Who::Subject, Fault::Slow(slow))])];
-        plan
-    });
-    assert_eq!(count(&tally, "late nodes emptied"), 1, "it kept its shards");
+    for seed in 0..6 {
+        let tally = assert_passes(1, |_| {
+            let mut plan = cluster(seed);
+            plan.setup.nodes -= seed as usize / 3;
+            let delay = [40, 10, 120][seed as usize % 3] * MILLI;
+            let slow = Slowness { delay, course: Course::AmongNodes, span: SPAN };
+            plan.scenes = vec![at(200, node(0), &[(0, Who::Subject, Fault::Slow(slow))])];
+            plan
+        });
+        assert_eq!(count(&tally, "late nodes emptied"), 1, "seed {seed}");
+    }
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! Which servers and members are late, from each member's round trips to each server.
+//! Which servers and members are late, from each member's round trips to each server and to the other members.
 //!
 //! A server's time is what most members see, and a member's is what it sees of most servers. So a slow
-//! observer condemns only itself.
+//! observer condemns only itself. A member is also late if most of the others find it so.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ type Sample = (Duration, u64, Duration);
 pub(crate) struct Lateness {
     servers: BTreeMap<ServerId, Part>,
     members: BTreeMap<Incarnation, Part>,
+    /// The members as the others see them.
+    peers: BTreeMap<Incarnation, Part>,
     reviewed: Awake,
 }
 
@@ -47,7 +50,8 @@ impl Lateness {
     }
 
     pub fn of_member(&self, id: Incarnation) -> Part {
-        self.members.get(&id).copied().unwrap_or_default()
+        let parts = [&self.peers, &self.members].map(|it| it.get(&id).copied().unwrap_or_default());
+        parts.into_iter().find(|it| it.verdict.is_late()).unwrap_or(parts[1])
     }
 
     /// The servers that are condemned.
@@ -59,6 +63,7 @@ impl Lateness {
         let span = now - std::mem::replace(&mut self.reviewed, now);
         self.servers.retain(|id, _| map.servers.contains_key(id));
         self.members.retain(|id, _| map.members.contains_key(id));
+        self.peers.retain(|id, _| map.members.contains_key(id));
         let mut seen = BTreeMap::<ServerId, (Vec<Duration>, u64)>::new();
         for link in reaches.iter().flat_map(|(_, reach)| &reach.links) {
             let (round_trips, bytes) = seen.entry(link.server).or_default();
@@ -69,7 +74,8 @@ impl Lateness {
             Some((id, (most_within(round_trips)?, bytes, Duration::ZERO)))
         });
         // Nodes spare a late server, so one that still carries its share has a queue and no fault.
-        judge(&mut self.servers, servers.unzip(), 0.0, span);
+        let (ids, samples): (Vec<_>, Vec<_>) = servers.unzip();
+        judge(&mut self.servers, (&ids, &samples), beside_each_other(&samples), 0.0, span);
         let members = reaches.iter().filter_map(|(id, reach)| {
             let round_trip = most_within(reach.links.iter().map(|link| link.round_trip))?;
             let bytes =
@@ -77,22 +83,42 @@ impl Lateness {
             Some((*id, (round_trip, bytes, reach.usual_stall.saturating_mul(TURNS))))
         });
         // Nothing spares a late member, so only more than its share is an excuse.
-        judge(&mut self.members, members.unzip(), 1.0, span);
+        let (ids, samples): (Vec<_>, Vec<_>) = members.unzip();
+        judge(&mut self.members, (&ids, &samples), beside_each_other(&samples), 1.0, span);
+        judge(&mut self.peers, (&ids, &samples), as_most_see(&ids, reaches), 1.0, span);
     }
 }
 
+fn beside_each_other(samples: &[Sample]) -> Vec<Reading> {
+    Reading::of_each(&Vec::from_iter(samples.iter().map(|(time, ..)| *time))).collect()
+}
+
+/// For each member, the mildest reading that over half of the others share. One that names no
+/// reading finds it prompt.
+fn as_most_see(ids: &[Incarnation], reaches: &[(Incarnation, &Reach)]) -> Vec<Reading> {
+    let mut named = BTreeMap::<Incarnation, Vec<Reading>>::new();
+    for (id, reading) in reaches.iter().flat_map(|(_, reach)| &reach.slow_peers) {
+        named.entry(*id).or_default().push(*reading);
+    }
+    let by_most = |id| {
+        let mut readings = named.remove(id)?;
+        readings.sort_unstable_by_key(|it| Reverse(it.excess()));
+        readings.get((reaches.len() - 1) / 2).copied()
+    };
+    ids.iter().map(by_most).map(Option::unwrap_or_default).collect()
+}
+
 /// A part's traffic begins to excuse it at `shares` times the usual, and does so wholly at one more.
-fn judge<Id: Ord>(
+fn judge<Id: Ord + Copy>(
     parts: &mut BTreeMap<Id, Part>,
-    (ids, samples): (Vec<Id>, Vec<Sample>),
+    (ids, samples): (&[Id], &[Sample]),
+    readings: Vec<Reading>,
     shares: f64,
     span: Duration,
 ) {
     parts.values_mut().for_each(|part| part.reading = None);
-    let times = Vec::from_iter(samples.iter().map(|(time, ..)| *time));
     let usual = most_within(samples.iter().map(|(_, bytes, _)| *bytes)).unwrap_or_default();
-    let readings = Reading::of_each(&times).zip(samples);
-    for (id, (reading, (_, bytes, explained))) in ids.into_iter().zip(readings) {
+    for ((&id, reading), &(_, bytes, explained)) in ids.iter().zip(readings).zip(samples) {
         let load = (bytes as f64 / usual.max(TRICKLE) as f64 - shares).clamp(0.0, 1.0);
         let blame = if explained >= reading.excess() { 0.0 } else { (1.0 - load).powi(2) };
         let part = parts.entry(id).or_default();
@@ -106,6 +132,24 @@ mod tests {
     use hotshard_map::PoolLink;
 
     use super::*;
+
+    #[test]
+    fn a_member_is_late_towards_the_others_only_if_most_of_them_say_so() {
+        let slow = Reading { own: Duration::from_millis(50), peers: Duration::from_millis(1) };
+        for (members, complaints, is_late) in
+            [(3, 1, false), (3, 2, true), (5, 2, false), (5, 3, true)]
+        {
+            let link = PoolLink { server: ServerId(1), round_trip: slow.peers, bytes_per_s: 0 };
+            let mut all = vec![Reach { links: vec![link], ..Reach::default() }; members];
+            all[1..=complaints]
+                .iter_mut()
+                .for_each(|it| it.slow_peers.push((Incarnation(1), slow)));
+            let reaches = Vec::from_iter((1..).map(Incarnation).zip(&all));
+            let mut lateness = Lateness::default();
+            lateness.review(&reaches, &Map::default(), Awake::default() + Duration::from_secs(1));
+            assert_eq!(lateness.of_member(Incarnation(1)).verdict.is_late(), is_late);
+        }
+    }
 
     #[test]
     fn two_of_a_members_own_turns_are_no_lateness_of_its_links() {

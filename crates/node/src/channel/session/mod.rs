@@ -25,6 +25,7 @@ use crate::channel::detour::Detour;
 use crate::channel::dial::Dial;
 use crate::channel::heartbeat::Heartbeat;
 use crate::channel::read_leases::{Grantable, ReadLeases};
+use crate::channel::transit::Transit;
 
 /// How long an ordinary confirmation may wait for a frame to ride on.
 pub const CONFIRM: Duration = Duration::from_millis(20);
@@ -89,6 +90,7 @@ pub struct Session {
     /// Its [times](Self::times) may have changed since the agenda was told them.
     pub(super) is_touched: bool,
     pub leases: ReadLeases,
+    pub transit: Transit,
     /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
     open: Vec<u8>,
     full: usize,
