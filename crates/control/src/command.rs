@@ -189,4 +189,6 @@ pub(crate) enum Step {
     Restore(hotshard_map::RestoreStep),
     /// This evicted life will offer no index any more.
     NodeGone(Incarnation),
+    /// Ends the wait of each of these shards' tables that its ruling settles.
+    RuleOnTables(Vec<(ShardId, crate::Ruling)>),
 }

@@ -1,11 +1,12 @@
 //! What passes between a [`Control`](crate::Control) and the code that drives it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Rack, ToNode};
+use hotshard_map::{Rack, Tables, ToNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
@@ -126,6 +127,31 @@ pub enum Probed {
     Unreachable,
 }
 
+/// What an operator has made of the tables of an earlier release.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The shards whose disputed values are on disk.
+    pub disputed: Vec<ShardId>,
+    pub rulings: BTreeMap<ShardId, Ruling>,
+}
+
+/// What becomes of tables that [await acceptance](Tables::await_acceptance).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    /// There is one, and the logs bear it out.
+    Believed,
+    /// There are two, which the steward compares.
+    Compared,
+    /// Their values are on disk, and their keys become absent.
+    GivenUp,
+}
+
+impl Ruling {
+    pub(crate) fn settles(self, tables: &Tables) -> bool {
+        tables.await_acceptance() && (self != Self::Compared || tables.all_replicas().count() == 2)
+    }
+}
+
 /// An operator's wish. Repeat it, to whoever leads, until it is [`Progress::Done`].
 /// [`Status`](crate::Status) gives the ids that belong to an address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,8 +170,9 @@ pub enum Request {
     /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
     /// in the time that the operator has `waited` counts.
     ///
-    /// It is also refused until the operator has `saved` the values of the [disputed](Refusal::Disputed) shards.
-    AcceptLoss { give_up_servers: bool, waited: Duration, saved: Vec<ShardId> },
+    /// It is also refused until the operator has `saved` the values of the [disputed](Refusal::Disputed) shards,
+    /// and has ruled on the [unchecked](Refusal::Unchecked) ones.
+    AcceptLoss { give_up_servers: bool, waited: Duration, saved: Findings },
     /// Done when every server that is up has answered in the time that the operator has `waited`.
     /// It changes nothing.
     ConfirmServers { waited: Duration },
@@ -230,4 +257,6 @@ pub enum Refusal {
     MayHoldIndexes(Vec<String>),
     #[error("the drain was called off, as `hotshard add` does, so the server stays in the pool")]
     CalledOff,
+    #[error("{} shards have a last table or log of an earlier release, which has yet to be checked", .0.len())]
+    Unchecked(Vec<ShardId>),
 }

@@ -27,7 +27,8 @@ pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
 pub use io::{
-    Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
+    Findings, Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request,
+    Ruling, Seed,
 };
 pub use roll::LINK_SILENCE;
 pub use state::State;

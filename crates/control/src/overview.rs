@@ -249,7 +249,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
         (
             shards_whose(Tables::await_acceptance),
-            "shards have only one table of an earlier release left, or one replica of its log, which nothing can check; `hotshard accept-loss` serves their keys from it as it is",
+            "shards have only one table of an earlier release left, or one replica of its log, so they are refused; `hotshard accept-loss` checks such a table against the logs",
         ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),

@@ -109,6 +109,11 @@ pub fn is_after(slot: Slot, other: Slot) -> bool {
     (1..VERSIONS / 2).contains(&(slot.version().wrapping_sub(other.version()) % VERSIONS))
 }
 
+/// Whether `later` has the version of `slot`, or one of the `next` after that.
+pub fn is_within(later: Slot, slot: Slot, next: u64) -> bool {
+    !is_after(slot, later) && is_after(slot.with_version(slot.version() + next + 1), later)
+}
+
 /// An [`Update`] as those formats' logs have it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerUpdate(ShardId, Epoch, u32, [u8; CELL_BYTES]);

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::Target;
 use crate::output::{Output, note};
-use crate::transfer::disputed::Disputed;
+use crate::transfer::disputed::{Disputed, UncheckedLogs, Undecided};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// What the command gets after its start and after each advance, however short `--wait` is.
@@ -32,9 +32,12 @@ pub struct Args {
     /// Do not keep a ledger's keys for `hotshard restore`. Otherwise a lost one takes only SET and DEL until then
     #[arg(long)]
     no_restore: bool,
-    /// Where to save the values on which two tables of an earlier release differ, before their keys become absent
+    /// Where to save the values that damaged tables of an earlier release leave in doubt, before their keys become absent
     #[arg(long, value_name = "FOLDER", default_value = ".")]
     save_in: PathBuf,
+    /// What to do about shards whose last log is of 0.2.0 or earlier, and has one replica left
+    #[arg(long, value_name = "CHOICE")]
+    unchecked_logs: Option<UncheckedLogs>,
     /// How long to wait for memory servers and nodes that are starting. A server must first take its whole region
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait: u64,
@@ -70,7 +73,7 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
     loop {
         let (give_up_servers, waited) = (args.give_up_down_servers, began.elapsed());
         let request =
-            Request::AcceptLoss { give_up_servers, waited, saved: disputed.shards.clone() };
+            Request::AcceptLoss { give_up_servers, waited, saved: disputed.findings.clone() };
         let obstacle = match client.request(request) {
             Ok(Progress::Done)
                 if args.no_restore
@@ -85,12 +88,20 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
                 }
                 format!("{left} lost segments and tables have yet to be given up")
             }
-            Err(Error::Refused(Refusal::Disputed(shards))) => {
-                match disputed.save(&args.target, &args.save_in, &shards) {
+            Err(Error::Refused(
+                ref refusal @ (Refusal::Disputed(ref shards) | Refusal::Unchecked(ref shards)),
+            )) => {
+                let (target, folder) = (&args.target, &args.save_in);
+                let done = match refusal {
+                    Refusal::Disputed(_) => disputed.save(target, folder, shards),
+                    _ => disputed.rule(target, folder, (shards, args.unchecked_logs)),
+                };
+                match done {
                     Ok(()) => {
                         patience = patience.max(began.elapsed() + GRACE);
                         continue;
                     }
+                    Err(error) if error.is::<Undecided>() => return Err(error),
                     Err(error) => format!("disputed values must be saved first: {error:#}"),
                 }
             }

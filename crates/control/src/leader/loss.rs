@@ -1,6 +1,6 @@
 //! An operator's acceptance that data is lost. It lasts only as long as the request is repeated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{ServerId, ShardId};
@@ -13,7 +13,7 @@ use crate::clock::Awake;
 use crate::command::Step;
 use crate::feed::Feed;
 use crate::pool::usable;
-use crate::{Output, Progress, Refusal};
+use crate::{Findings, Output, Progress, Refusal, Ruling};
 
 /// The whole map is searched for losses no more often than this.
 const TURN: Duration = Duration::from_millis(100);
@@ -58,10 +58,14 @@ impl Leader {
         &mut self,
         give_up_servers: bool,
         waited: Duration,
-        saved: Vec<ShardId>,
+        Findings { disputed, rulings }: Findings,
         view: View,
     ) -> Result<Progress, Refusal> {
-        let (map, saved) = (view.map, BTreeSet::from_iter(saved));
+        let (map, saved) = (view.map, BTreeSet::from_iter(disputed));
+        let settles = |&(id, ruling): &(ShardId, Ruling)| {
+            map.shards.get(id.index()).is_some_and(|row| ruling.settles(&row.tables))
+        };
+        let rulings = BTreeMap::from_iter(rulings.into_iter().filter(settles));
         if !view.state.formed() {
             return Err(Refusal::Unformed);
         }
@@ -106,6 +110,11 @@ impl Leader {
             if !holders.is_empty() && !give_up_servers {
                 return Err(Refusal::MayHoldIndexes(holders));
             }
+            let awaiting = map.all_shards().filter(|(_, row)| row.tables.await_acceptance());
+            let unchecked = awaiting.map(|(id, _)| id).filter(|id| !rulings.contains_key(id));
+            if let unchecked @ [_, ..] = &Vec::from_iter(unchecked)[..] {
+                return Err(Refusal::Unchecked(unchecked.to_vec()));
+            }
             let unsaved = unsaved(view, &saved);
             if !unsaved.is_empty() {
                 return Err(Refusal::Disputed(unsaved));
@@ -116,10 +125,10 @@ impl Leader {
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
             let holders = map.index_holders().into_iter().filter(|_| give_up_servers);
             let gone = gone.chain(holders.map(Step::NodeGone));
-            let is_damaged = map.shards_with_lost_slots().next().is_some()
-                || map.shards.iter().any(|row| row.tables.await_acceptance());
-            let slots = is_damaged.then_some(Step::AcceptDamage);
-            gone.chain(slots)
+            let slots = map.shards_with_lost_slots().next().map(|_| Step::AcceptDamage);
+            let tables = (!rulings.is_empty()).then(|| Step::RuleOnTables(Vec::from_iter(rulings)));
+            gone.chain(tables)
+                .chain(slots)
                 .chain(Cleaner::forfeit(view))
                 .for_each(|step| self.batcher.push(step));
         }

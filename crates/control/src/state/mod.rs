@@ -242,6 +242,7 @@ impl State {
                 self.note_accepted_damage();
                 self.accept_former_tables();
             }
+            Step::RuleOnTables(rulings) => self.rule_on_tables(&rulings),
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),

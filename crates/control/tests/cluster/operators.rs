@@ -310,7 +310,7 @@ pub fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progr
     let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
     cluster.within(ms(5000), |c| {
         let waited = c.now.moment - began;
-        answer = ask(c, Request::AcceptLoss { give_up_servers, waited, saved: vec![] });
+        answer = ask(c, Request::AcceptLoss { give_up_servers, waited, saved: Default::default() });
         !matches!(answer, Err(Refusal::Unconfirmed(_)))
     });
     answer

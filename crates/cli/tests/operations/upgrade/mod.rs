@@ -41,6 +41,8 @@ macro_rules! suite {
             old_tables::a_stray_copy_brings_no_key_back_because_the_other_table_has_wiped_cells,
             old_tables::a_slot_that_looks_emptied_in_one_table_is_settled_by_the_logs,
             old_tables::a_last_old_table_is_refused_until_it_is_accepted,
+            old_tables::a_last_table_that_leads_to_older_records_is_not_believed,
+            old_tables::the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
             $(, $more::$scenario)*
         );
@@ -75,6 +77,7 @@ suite!(
     V0_3,
     old_tables::a_slot_that_looks_emptied_in_a_cleaned_pool_is_kept_for_the_operator,
     old_tables::a_whole_table_of_disputed_slots_costs_no_value,
+    old_tables::a_doubled_slot_in_a_last_table_undoes_no_later_delete,
     old_tables::disputed_values_are_saved_from_both_tables,
     old_tables::tables_that_would_fill_the_pool_wait_for_room
 );

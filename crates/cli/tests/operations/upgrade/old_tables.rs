@@ -11,6 +11,7 @@ use hotshard_wire::verb::Verb;
 use redis::Commands;
 
 use super::release::*;
+use super::stored::Stored;
 use crate::damage::{problems, read_region, run};
 use crate::support::{Content, Local, eventually, fails, succeeds};
 use crate::tables::{cells_of, flip, flip_every_bit, is_used, one_shard, tables_alike, xor};
@@ -95,16 +96,7 @@ fn with_a_wiped_spend(release: Release, segments: usize) -> Option<(Local, usize
 /// Without a footer, zeros over the end of a log look like its end.
 pub fn one_replica_of_a_log_without_footers_is_not_believed(release: Release) {
     assert_eq!(budget_after_a_wiped_spend(release, true), Some(900));
-    let accepted = budget_after_a_wiped_spend(release, false);
-    assert!(matches!(accepted, Some(900 | 1000)), "an acceptance left {accepted:?}");
-}
-
-/// A known issue. The pool's bytes are just those of one in which the spend was never made.
-#[test]
-#[ignore = "builds an earlier release"]
-#[should_panic(expected = "an older balance")]
-fn an_accepted_log_without_footers_gives_no_older_balance() {
-    assert_ne!(budget_after_a_wiped_spend(Release::V0_2, false), Some(1000), "an older balance");
+    assert_eq!(budget_after_a_wiped_spend(release, false), None);
 }
 
 /// Unless the server with the good replica `returns`, its loss is accepted. The key must be refused until then.
@@ -129,7 +121,12 @@ fn budget_after_a_wiped_spend(release: Release, returns: bool) -> Option<u32> {
         local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
     } else {
         assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
-        assert_eq!(local.json("accept-loss")["were_lost"], 1);
+        // The pool's bytes are just those of one in which the spend was never made.
+        fails(&mut local.command("accept-loss"), "--unchecked-logs");
+        read().unwrap_err();
+        let report = local.json("accept-loss --unchecked-logs give-up");
+        let saved = std::fs::read_to_string(report["disputed_file"].as_str().unwrap()).unwrap();
+        assert!(report["were_lost"] == 1 && saved.contains("budget"), "{report}");
     }
     local.wait_serving();
     read().unwrap()
@@ -286,15 +283,27 @@ fn assert_refused(local: &Local, content: &Content) {
     }
 }
 
-/// Every key is refused, and `status` says what to do, until that is done.
-fn accept_last_table(local: &mut Local, content: &Content) {
+/// Every key is refused, and `status` says what to do, until that is done. It gives the report.
+fn accept_last_table(local: &mut Local, release: Release, content: &Content) -> serde_json::Value {
     eventually("it is a problem", || {
         problems(local).contains("only one table of an earlier release")
     });
     assert_refused(local, content);
     local.cluster.add(Role::MemoryServer).unwrap();
     succeeds(&mut local.command("add memory-server-2"));
-    assert_eq!(local.json("accept-loss")["were_lost"], 1);
+    let choice = if release.pool_format() < 3 { " --unchecked-logs keep" } else { "" };
+    let report = local.json(&format!("accept-loss{choice}"));
+    assert_eq!(report["were_lost"], 1);
+    report
+}
+
+/// Upgrades with only the table on server `last`, and waits until the logs are replayed.
+fn upgrade_with_last_table(local: &mut Local, last: usize) {
+    local.cluster.restart(Role::MemoryServer, 1 - last).unwrap();
+    begin_upgrade(local);
+    eventually("the shard has a new steward", || {
+        local.cluster.status().is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+    });
 }
 
 /// The slots of one table lead to older records or look unused, and the other table's server restarts.
@@ -306,47 +315,83 @@ pub fn a_last_old_table_is_refused_until_it_is_accepted(release: Release) {
             (at, xor(cells[at], if at % 2 == 0 { earlier[at] } else { cells[at | 15] }))
         };
         flip(&local, last, used.iter().map(wrong));
-        local.cluster.restart(Role::MemoryServer, 1 - last).unwrap();
-        begin_upgrade(&mut local);
-        eventually("the shard has a new steward", || {
-            local
-                .cluster
-                .status()
-                .is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
-        });
+        upgrade_with_last_table(&mut local, last);
         assert_refused(&local, &content);
         // With the damage undone, acceptance must keep every key. The last node to stop had no heir, so
         // if it wrote the keys, the replay of its log has put some slots right already.
         let now = cells_of::<1>(&local, last);
         let is_left = |&(at, bits): &(usize, Cell)| now[at] == xor(cells[at], bits);
         flip(&local, last, used.iter().map(wrong).filter(is_left));
-        accept_last_table(&mut local, &content);
+        accept_last_table(&mut local, release, &content);
         local.wait_serving();
         local.assert_holds(1, &content);
     }
 }
 
-/// A known issue. Nothing looks for copies of a slot in a last table, and a write changes only the first.
-#[test]
-#[ignore = "builds an earlier release"]
-#[should_panic(expected = "a deleted key came back")]
-fn a_doubled_slot_in_an_accepted_table_undoes_no_later_delete() {
-    let (mut local, content, _) = stopped_after_two_writes(Release::V0_3, "planner");
+/// No key may have a wrong value after the acceptance, and its file must give each its right one.
+fn assert_only_the_file_has(local: &mut Local, release: Release, content: &Content) {
+    let report = accept_last_table(local, release, content);
+    local.wait_serving();
+    for (key, value) in content {
+        let found = try_to_get(local, key).unwrap();
+        assert!(found.is_none_or(|it| it == *value), "an older value is served");
+    }
+    assert_eq!(report["disputed"], content.len());
+    succeeds(local.command("load --if-absent").arg(report["disputed_file"].as_str().unwrap()));
+    local.assert_holds(0, content);
+}
+
+/// The cells have their true versions of then, and any check that they had.
+pub fn a_last_table_that_leads_to_older_records_is_not_believed(release: Release) {
+    let (mut local, content, earlier) = stopped_after_two_writes(release, "planner");
+    let (_, used) = tables_alike::<1>(&local, content.len());
+    upgrade_with_last_table(&mut local, 0);
+    let cells = cells_of::<1>(&local, 0);
+    flip(&local, 0, used.iter().step_by(50).map(|&at| (at, xor(cells[at], earlier[at]))));
+    assert_only_the_file_has(&mut local, release, &content);
+}
+
+/// A write would change only the first of the two.
+pub fn a_doubled_slot_in_a_last_table_undoes_no_later_delete(release: Release) {
+    let (mut local, content, _) = stopped_after_two_writes(release, "planner");
     let (cells, mut used) = tables_alike::<1>(&local, content.len());
     used.retain(|&at| !is_used(&cells[at | 15]));
     used.dedup_by_key(|at| *at | 15);
     flip(&local, 0, used.iter().map(|&at| (at | 15, xor(cells[at], cells[at | 15]))));
-    local.cluster.restart(Role::MemoryServer, 1).unwrap();
-    begin_upgrade(&mut local);
-    eventually("the shard has a new steward", || {
-        local.cluster.status().is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
-    });
-    accept_last_table(&mut local, &content);
-    local.wait_serving();
+    upgrade_with_last_table(&mut local, 0);
+    assert_only_the_file_has(&mut local, release, &content);
     eventually("all are deleted", || {
         local.redis(0).del::<_, ()>(Vec::from_iter(content.keys())).is_ok()
     });
     assert_none_is_back(&local, &content);
+}
+
+/// The tables have grown, segments were cleaned, and nodes were killed and recovered, all under the old release.
+pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        (spec.shards, spec.expected_keys, spec.memory) = (8, Some(1000), 192 << 20);
+        spec.memory_servers = 2;
+    });
+    let mut stored = Stored::fill(&local, release).without_ids();
+    for node in 0..NODES {
+        let put = || local.redis(0).set::<_, _, ()>("ballast", vec![1; 1 << 20]).is_ok();
+        (0..70).for_each(|_| eventually("a put is stored", put));
+        eventually("it is deleted", || local.redis(0).del::<_, ()>("ballast").is_ok());
+        stored.change(&local);
+        restart(&mut local, [(Role::Node, node)]);
+        eventually("it is recovered", || {
+            local.cluster.status().is_ok_and(|it| {
+                it["evictions"] == node + 1 && it["nodes"] == NODES && it["shards_recovering"] == 0
+            })
+        });
+    }
+    stored.change(&local);
+    kill(&mut local, everything_but_the_pool());
+    upgrade_with_last_table(&mut local, 0);
+    let report = local.json("accept-loss --unchecked-logs keep");
+    assert!(report["were_lost"].as_u64() > Some(0) && report["disputed"] == 0, "{report}");
+    local.wait_serving();
+    stored.assert_keys(&local);
 }
 
 /// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
@@ -366,7 +411,7 @@ pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release:
             true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
             false => {
                 succeeds(&mut local.command("remove memory-server-1"));
-                accept_last_table(&mut local, &content);
+                accept_last_table(&mut local, release, &content);
             }
         }
         eventually("the keys are served", || {

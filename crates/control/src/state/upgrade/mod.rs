@@ -23,6 +23,7 @@ use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_map::{Change, Mark, Rules, Segment, Settings, Shard, Tables};
 
 use super::State;
+use crate::Ruling;
 use crate::STATE_FORMAT;
 use crate::command::Step;
 
@@ -98,14 +99,36 @@ impl State {
         }
     }
 
-    /// An operator accepts each last table of a former format as it is, though it may lack keys.
+    /// Release 0.4.0 believed each last table of a former format once a loss was accepted.
     pub(super) fn accept_former_tables(&mut self) {
         let awaits = |row: &Shard| row.tables.await_acceptance();
-        if !self.before_format(FIRST_WITH_CHECKS) && self.map.shards.iter().any(awaits) {
-            self.edit_shards(awaits, |_, row| {
-                (row.tables.is_accepted, row.tables.is_doubted) =
-                    (row.tables.all_replicas().count() == 1, false);
-            });
+        let believes = self.map.before(Rules::V0_5) && !self.before_format(FIRST_WITH_CHECKS);
+        if believes && self.map.shards.iter().any(awaits) {
+            self.edit_shards(awaits, |_, row| accept(&mut row.tables));
+            self.note_forfeit();
+        }
+    }
+
+    pub(super) fn rule_on_tables(&mut self, rulings: &[(ShardId, Ruling)]) {
+        let mut is_any_settled = false;
+        for &(id, ruling) in rulings {
+            let row = self.map.shards.get(id.index()).filter(|row| ruling.settles(&row.tables));
+            let Some(mut row) = row.cloned() else { continue };
+            if ruling == Ruling::GivenUp {
+                for tables in row.draft.take().into_iter().chain([row.tables.clone()]) {
+                    self.retire_tables(&tables);
+                }
+                for replica in row.tables.replicas.clone() {
+                    row.unmap_table(replica.server, &self.map);
+                }
+                row.tables.stale.clear();
+            }
+            accept(&mut row.tables);
+            self.replace_shard(id, row);
+            is_any_settled = true;
+        }
+        if is_any_settled {
+            self.note_accepted_damage();
             self.note_forfeit();
         }
     }
@@ -152,4 +175,8 @@ impl State {
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }
     }
+}
+
+fn accept(tables: &mut Tables) {
+    (tables.is_accepted, tables.is_doubted) = (tables.all_replicas().count() == 1, false);
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::batch::{Entry, Update};
 use hotshard_format::checksum::Address;
-use hotshard_format::former::{FormerCell, is_after};
+use hotshard_format::former::{FormerCell, is_after, is_within};
 use hotshard_format::ids::{Epoch, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_map::Mark;
@@ -93,11 +93,6 @@ struct Trace {
     near: Vec<Update>,
     /// The epochs with a change that may have replaced it in a table of another size.
     ends_anywhere: BTreeSet<Epoch>,
-}
-
-/// Whether `later` has the version of `slot`, or one of the `next` after that.
-pub fn is_within(later: Slot, slot: Slot, next: u64) -> bool {
-    !is_after(slot, later) && is_after(slot.with_version(slot.version() + next + 1), later)
 }
 
 impl Trace {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use hotshard_format::batch::{Entry, Stored, Update};
 use hotshard_format::checksum::Address;
-use hotshard_format::former::FormerCell;
+use hotshard_format::former::{FormerCell, is_within};
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::layout::Shape;
 use hotshard_format::record::{Record, Role};
@@ -22,7 +22,7 @@ use hotshard_map::{Extent, Mark};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
-use super::disputes::{Dispute, Disputes, Finding, is_within};
+use super::disputes::{Dispute, Disputes, Finding};
 use super::reconcile::MOST_AWAITED;
 use super::unclaimed::name_of;
 use crate::context::Context;
