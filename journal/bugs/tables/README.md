@@ -4,7 +4,7 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 
 | Entry | Date | Subject |
 |---|---|---|
-| [accepted-old-log-gives-older-value](accepted-old-log-gives-older-value.md) | 2027-01-09 | `accept-loss` serves a damaged last table or log of an earlier release (open). |
+| [accepted-old-log-gives-older-value](accepted-old-log-gives-older-value.md) | 2027-01-09 | `accept-loss` served a damaged last table or log of an earlier release. |
 | [cut-off-node-stops-with-a-last-index](cut-off-node-stops-with-a-last-index.md) | 2027-01-09 | A node that was cut off stopped with its last indexes. |
 | [dataloss-for-keys-that-come-back](dataloss-for-keys-that-come-back.md) | 2027-01-09 | Keys answered `DATALOSS` while a paused node still had their index. |
 | [healed-cut-gives-up-a-last-index](healed-cut-gives-up-a-last-index.md) | 2027-01-09 | A cut that healed made the leader give up a live node's last indexes. |

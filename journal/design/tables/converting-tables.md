@@ -20,6 +20,8 @@ The rebuild already survives the death of any process, and stalls a shard's writ
 
 ## Never one alone
 
+> An acceptance now [checks the table against the logs](../../bugs/tables/accepted-old-log-gives-older-value.md).
+
 A steward takes in a former bucket only from both tables. With one stale it answers `TRYAGAIN`. With one gone it answers `DATALOSS` until `accept-loss`, which deletes nothing.
 An earlier entry refused that, because one lost server would then destroy confirmed data. It does not, since acceptance keeps the keys. It only makes an operator say that the table may be believed.
 
