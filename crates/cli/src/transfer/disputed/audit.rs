@@ -216,7 +216,7 @@ mod tests {
         audit.add_table(table.to_vec());
         let building = (2, 99, Slot::UNUSED, "");
         for (number, &(epoch, position, slot, value)) in (0..).zip(log.iter().chain([&building])) {
-            let update = Update { shard: ShardId(0), epoch: Epoch(epoch), position, slot };
+            let update = Update { shard: ShardId(0), epoch: Epoch(epoch.into()), position, slot };
             let record = Record { key: b"key", value: value.as_bytes(), ..Record::default() };
             let record = (!slot.is_empty()).then_some(record);
             audit.see(update, (MapVersion(epoch.into()), BatchNumber(number)), record);
