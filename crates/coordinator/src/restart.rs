@@ -15,6 +15,7 @@
 //! The pool can also stand in for any minority that is away. Its [stamps](crate::stamps) bound all that an
 //! earlier run has voted for or acknowledged, so a log that reaches them will do as the floor. That run must
 //! be [dead or shut out](crate::seat). Unless a majority has run on, the answers too must reach the stamps.
+//! If too few servers answer, an heir can go by its [host's stamp](HostStamp) beside a majority that has run on.
 //!
 //! A cluster's first start is no special case: every answer is an empty log.
 
@@ -29,7 +30,7 @@ use crate::lineup::{self, Arrivals, Lineup};
 use crate::peer::{self, Account, Peer, Roster};
 use crate::raft::{LogId, Vote, first_entry};
 use crate::shared::Shared;
-use crate::stamps::{self, ANY_ENTRY, Position, Raise, Round};
+use crate::stamps::{self, ANY_ENTRY, HostStamp, Position, Raise, Round, Stamp, position};
 use crate::{Phase, blind, seat, takeover};
 
 /// The id of no coordinator.
@@ -57,10 +58,12 @@ enum Basis {
 
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
 pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
+    let left = HostStamp::read(shared.seat, shared.log.notes().cluster);
     let basis = tokio::select! {
         basis = wait_for_answers(shared, vouched) => basis,
-        asked = ask_the_pool(shared) => asked.map(|()| Basis::Pool)?,
+        asked = ask_the_pool(shared, left) => asked.map(|()| Basis::Pool)?,
     };
+    HostStamp::discard(shared.seat);
     let (term, mut floor) = newest(shared);
     let (cluster, accounts) = accounts(shared);
     let arrivals = Arrivals::of(&accounts, shared.roster.voters());
@@ -103,9 +106,19 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
     while !takeover::all_know(shared) {
         sleep(POOL_PERIOD).await;
     }
-    let term = term.max(shared.stamps.seen().term);
+    let term = term.max(shared.stamps.seen().term).max(left.unwrap_or_default().term);
     if shared.log.vote().is_none_or(|vote| vote.leader_id.term < term) {
         shared.log.clone().save_vote(&Vote::new(term, NOBODY)).await?;
+    }
+    let bound = shared
+        .log
+        .stored()
+        .join(Stamp { last: position(*shared.floor.lock()), ..Stamp::default() });
+    match HostStamp::create(shared.seat, shared.log.notes().cluster, bound) {
+        Ok(host) => shared.log.stamp_in(host)?,
+        Err(error) => {
+            tracing::warn!(%error, "cannot keep a stamp on this host, so a restart will need the pool or all the others")
+        }
     }
     Ok(())
 }
@@ -215,12 +228,12 @@ async fn wait_for_answers(shared: &Shared, vouched: bool) -> Basis {
     Basis::Answers
 }
 
-/// Returns once the pool shows that the coordinators which are away know no more, and no earlier run
-/// can stamp anything after that.
-async fn ask_the_pool(shared: &Shared) -> io::Result<()> {
+/// Returns once the pool, or the stamp that an earlier run has `left` on this host, shows that the
+/// coordinators which are away know no more, and no earlier run can stamp anything after that.
+async fn ask_the_pool(shared: &Shared, left: Option<Stamp>) -> io::Result<()> {
     sleep(POOL_PERIOD).await;
     loop {
-        if is_in_place_with_majority(shared) && pool_shows_no_more(shared).await {
+        if is_in_place_with_majority(shared) && pool_shows_no_more(shared, left).await {
             join(shared, accounts(shared).0).await?;
             if seat::is_heir(shared)
                 || seat::fence(shared, true, || takeover::unforked(shared)).await?
@@ -233,16 +246,23 @@ async fn ask_the_pool(shared: &Shared) -> io::Result<()> {
     }
 }
 
-async fn pool_shows_no_more(shared: &Shared) -> bool {
+async fn pool_shows_no_more(shared: &Shared, left: Option<Stamp>) -> bool {
     let mut lineups = vec![shared.log.notes().lineup];
     lineups.extend(witnesses(shared).into_iter().map(|it| it.lineup));
     let pool = lineups.iter().map(|it| &it.pool).max_by_key(|it| (it.version, it.listed));
     let round = stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
     // A pool that only an older release has used has no stamps.
     let reached = (1, 0)..=takeover::unforked(shared);
-    round.is_decisive
-        && reached.contains(&round.stamp.last)
-        && lineups.iter().any(|it| it.era >= round.stamp.era)
+    // The restart is then no more than a pause, which the pool would not be asked about either.
+    let has_run_on = witnesses(shared).into_iter().filter(|it| it.health.phase != Phase::Asking);
+    let may_go_by_host = seat::is_heir(shared)
+        && has_run_on.count() >= usize::from(shared.roster.voters() / 2)
+        && lineups.iter().any(|it| it.pool.listed > 0);
+    let left = left.filter(|_| may_go_by_host && !round.is_decisive);
+    let stamp = round.stamp.join(left.unwrap_or_default());
+    (round.is_decisive || left.is_some())
+        && reached.contains(&stamp.last)
+        && lineups.iter().any(|it| it.era >= stamp.era)
         && !lineups.iter().any(|it| it.takeover.is_pending())
         && is_in_place_with_majority(shared)
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -42,6 +42,12 @@ impl Seat {
             io::Result::Ok(format!("{boot} {} {socket}", network.display()))
         };
         Self(described().map_or_else(|_| rand::random(), |it| xxh3_64(it.as_bytes())))
+    }
+}
+
+impl fmt::Display for Seat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
     }
 }
 

@@ -27,7 +27,8 @@ pub const RETRY: Duration = Duration::from_millis(200);
 
 pub const LEFT_BEHIND: &str = "the pool shows that earlier coordinators went on beyond this log; \
     if they still run, keep them and let any survivor rejoin them with an empty folder, and \
-    otherwise bring back one of their folders";
+    otherwise bring back one of their folders, or if that is lost and a majority's folders are \
+    untouched, restart that majority with --vouch";
 
 /// The newest takeover that had to wait for the pool. Its order is that of events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

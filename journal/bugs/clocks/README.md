@@ -18,6 +18,7 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [old-servers-hide-a-freeze](old-servers-hide-a-freeze.md) | 2027-01-07 | With memory servers of 0.2.0, a frozen steward applied writes after `UNKNOWN`. |
 | [restarted-coordinators-hide-a-freeze](restarted-coordinators-hide-a-freeze.md) | 2027-01-07 | Coordinators that restarted, or were frozen too, hid a steward's freeze. |
 | [untimed-read-blocks-refusals](untimed-read-blocks-refusals.md) | 2027-01-07 | One read of an expired key turned refusals into `UNKNOWN`. |
+| [unknown-with-no-clock](unknown-with-no-clock.md) | 2027-01-10 | A write applies after `UNKNOWN` if a reader and the memory servers are frozen (open). |
 | [witnesses-frozen-with-the-steward](witnesses-frozen-with-the-steward.md) | 2027-01-08 | A steward that was frozen with its witnesses applied writes after `UNKNOWN`. Replaced by [one-running-clock](../../design/clocks/one-running-clock.md). |
 | [writes-outlast-a-suspend](writes-outlast-a-suspend.md) | 2027-01-09 | The Redis port kept time on a clock that stops in a suspend, so writes applied seconds late. |
 | [writes-outlast-a-freeze](writes-outlast-a-freeze.md) | 2027-01-09 | A frozen node applied the commands that lay in its sockets. |

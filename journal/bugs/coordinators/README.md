@@ -5,6 +5,7 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | Entry | Date | Subject |
 |---|---|---|
 | [blind-start](blind-start.md) | 2027-01-07 | Coordinators that started without the pool never checked their folders. |
+| [copies-beside-running-originals](copies-beside-running-originals.md) | 2027-01-10 | Coordinators that were cut from the pool went on granting leases beside their copies. |
 | [dead-empty-server-held-up-a-power-cut](dead-empty-server-held-up-a-power-cut.md) | 2027-01-07 | A server that was dead before a power cut stopped the restore. |
 | [drain-ends-takeover](drain-ends-takeover.md) | 2027-01-07 | A drain ended a pending takeover. |
 | [earlier-drain-ends-takeover](earlier-drain-ends-takeover.md) | 2027-01-08 | A drain that began before a takeover could shrink the pool during it. |
@@ -14,6 +15,7 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [folder-brought-back-is-overwritten](folder-brought-back-is-overwritten.md) | 2027-01-07 | A folder that was brought back after a refused takeover was overwritten. |
 | [give-up-ends-takeover](give-up-ends-takeover.md) | 2027-01-07 | `accept-loss --give-up-down-servers` ended a pending takeover. |
 | [joins-in-doubt-take-the-seats](joins-in-doubt-take-the-seats.md) | 2027-01-07 | A leader in doubt admitted nodes that it could not tell. |
+| [lost-folder-had-an-open-entry](lost-folder-had-an-open-entry.md) | 2027-01-10 | The loss of the only folder with an open entry stops the coordinators (open). |
 | [lost-folder-revives-replaced-run](lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
 | [misrouted-name-was-a-witness](misrouted-name-was-a-witness.md) | 2027-01-07 | A name that led to the wrong server counted as a witness. |
 | [namesake-ends-takeover](namesake-ends-takeover.md) | 2027-01-07 | A new server under a cut-off server's name ended a pending takeover. |
@@ -27,8 +29,8 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [replace-not-agreed](replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
 | [replace-serves-stale-map](replace-serves-stale-map.md) | 2027-01-07 | `replace` served a map that the stamps showed to be stale (partly open). |
 | [replaced-majority-returns](replaced-majority-returns.md) | 2027-01-07 | Two replaced coordinators came back and led a second cluster. |
-| [restart-just-after-power-cut](restart-just-after-power-cut.md) | 2027-01-07 | With one coordinator down, a restart just after the pool lost power leaves no leader (open). |
-| [restart-with-half-the-pool](restart-with-half-the-pool.md) | 2027-01-08 | With one coordinator and half of the servers down, another coordinator's restart stops the store (open). |
+| [restart-just-after-power-cut](restart-just-after-power-cut.md) | 2027-01-07 | With one coordinator down, a restart just after the pool lost power leaves no leader (partly open). |
+| [restart-with-half-the-pool](restart-with-half-the-pool.md) | 2027-01-08 | With one coordinator and half of the servers down, another coordinator's restart stops the store (partly open). |
 | [restart-with-one-down](restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [same-address-two-majorities](same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement had its predecessor's address. |
 | [seats-run-out](seats-run-out.md) | 2027-01-07 | After 512 joins with no steward, no node could join again. |

@@ -1,4 +1,4 @@
-# With one coordinator and half of the servers down, another coordinator's restart stops the store (open)
+# With one coordinator and half of the servers down, another coordinator's restart stops the store (partly open)
 
 Date: 2027-01-08
 
@@ -12,7 +12,7 @@ Nothing wrong is answered. `--vouch` ends it, and so does the return of either p
 An entry needs a stamp in half of the servers, so a coordinator that restarts must read more than half. An entry may lie only in the dead coordinator's folder, the dead server's stamp,
 and the restarted one's folder, which may be an older copy.
 
-## Why it was not fixed
+## What does not work
 
 Both ideas were weighed by reasoning, and neither was built.
 
@@ -20,4 +20,7 @@ Both ideas were weighed by reasoning, and neither was built.
 - Once the map has a server down, stamps could count only in the others. But if the remaining server then dies and the first returns, no entry could mark it up again while a coordinator is away.
   That trades this outage for one which `--vouch` does not end.
 
-`tools/known-issues/cases/restart_with_half_the_pool.py` shows it. It is listed with the races, because a server that is down and happens to hold nothing is not counted.
+## The fix, of 2027-01-10
+
+A coordinator that restarts on its host goes by [the host's stamp](restart-just-after-power-cut.md), and the case `restart_with_half_the_pool` holds.
+After a reboot it still waits. It cannot then show that its folder is whole, nor that its predecessor is dead, and the other half of the servers would be enough for that one.

@@ -12,4 +12,5 @@ These bugs are about which node holds which shard, and which nodes stay when lin
 | [overlapping-cuts-stall](overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stalled a shard for over 2 s. |
 | [ownership-stands-still](ownership-stands-still.md) | 2027-01-09 | Hot shards stayed pooled at low rates, or when their lookups timed out. |
 | [rack-claim-counts-a-cut-coordinator](rack-claim-counts-a-cut-coordinator.md) | 2027-01-09 | `status` claimed to survive a rack while a coordinator was cut from the nodes. |
+| [slow-only-towards-nodes](slow-only-towards-nodes.md) | 2027-01-10 | A node that was slow only towards other nodes kept its shards. |
 | [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts could settle late, or evict a node as they healed. |

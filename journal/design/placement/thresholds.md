@@ -202,7 +202,7 @@ The leader keeps other entries from coming between them. With syncs of 25 ms or 
 
 ## Limits
 
-- A node that is slow only towards other nodes or the coordinators is not found late.
+- A node that is slow only towards the coordinators is not found late. One that is slow towards other nodes [now is](../../bugs/placement/slow-only-towards-nodes.md).
 - A late node still has a part in each barrier.
 - Where a late server cannot be spared, each write to one of its tables bears its delay. From about 200 ms on, writes can be refused or end as `UNKNOWN`.
 

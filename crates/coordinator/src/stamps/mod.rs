@@ -8,6 +8,7 @@
 //! from taking over with a log that their predecessors have left behind ([`crate::takeover`]). A stamp
 //! with a later era than the writer's covers nothing, so those predecessors then decide no more.
 
+mod host;
 mod stamp;
 mod visit;
 
@@ -28,6 +29,7 @@ use crate::desk::Event;
 use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
+pub use host::HostStamp;
 pub use stamp::{ANY_ENTRY, Position, Stamp, position};
 pub use visit::{Round, visit_all};
 

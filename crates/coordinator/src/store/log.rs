@@ -17,7 +17,7 @@ use tokio::time::{Duration, Instant};
 use super::disk::{Change, Contents, Disk, Notes};
 use crate::Monitor;
 use crate::raft::{Entry, LogId, Types, Vote};
-use crate::stamps::{Stamp, position};
+use crate::stamps::{HostStamp, Stamp, position};
 use crate::takeover::Takeover;
 
 /// With this many changes unwritten, Raft waits, and so a leader with a stuck disk is replaced.
@@ -47,7 +47,15 @@ struct Writes {
     /// When the last one began and ended.
     last: Option<(Instant, Instant)>,
     stored: Stamp,
+    host: Option<HostStamp>,
     timing: Timing,
+}
+
+impl Writes {
+    fn have_stored(&mut self, jobs: &[Job]) -> io::Result<()> {
+        self.stored = jobs.iter().fold(self.stored, |stored, (it, _)| after(stored, it));
+        self.host.as_mut().map_or(Ok(()), |host| host.raise(self.stored))
+    }
 }
 
 /// Its channel closes once the thread has closed the file.
@@ -70,6 +78,7 @@ impl Log {
             began: None,
             last: None,
             stored,
+            host: None,
             timing: Timing::default(),
         }));
         let timed = writes.clone();
@@ -116,6 +125,12 @@ impl Log {
     /// The newest era, term and entry that have reached the disk.
     pub fn stored(&self) -> Stamp {
         self.0.writes.lock().stored
+    }
+
+    /// From now on, nothing counts as stored until this covers it.
+    pub fn stamp_in(&self, mut host: HostStamp) -> io::Result<()> {
+        let writes = &mut *self.0.writes.lock();
+        host.raise(writes.stored).map(|()| writes.host = Some(host))
     }
 
     pub fn entry_count(&self) -> u64 {
@@ -181,18 +196,19 @@ fn write_all(
         }
         let (began, asked) = (Instant::now(), clock::now().moment);
         writes.lock().began = Some(began);
-        if let Err(error) = disk.write(jobs.iter().map(|(change, _)| change)) {
+        let written = disk.write(jobs.iter().map(|(change, _)| change));
+        if let Err(error) = written.and_then(|()| writes.lock().have_stored(&jobs)) {
             tracing::error!(%error, "cannot write the log");
             for (_, done) in jobs {
                 done.io_completed(Err(io::Error::new(error.kind(), error.to_string())));
             }
             return;
         }
-        let stored = jobs.iter().fold(writes.lock().stored, |stored, (it, _)| after(stored, it));
-        let mut timing = writes.lock().timing;
-        timing.note(asked, clock::now().moment);
-        *writes.lock() =
-            Writes { began: None, last: Some((began, Instant::now())), stored, timing };
+        {
+            let writes = &mut *writes.lock();
+            writes.timing.note(asked, clock::now().moment);
+            (writes.began, writes.last) = (None, Some((began, Instant::now())));
+        }
         jobs.drain(..).for_each(|(_, done)| done.io_completed(Ok(())));
         let counters = &mut monitor.edit().counters;
         counters.syncs += 1;

@@ -1,11 +1,11 @@
 //! Which memory servers count as witnesses.
 
-use std::thread;
+use std::{fs, thread};
 
-use super::come_to_rest;
+use super::{come_to_rest, stay_asking};
 use crate::admin::{memory_server, with_servers};
 use crate::five::comes_to_serve;
-use crate::group::{A_WHILE, Group, eventually};
+use crate::group::{A_WHILE, Group, copy_folder, eventually};
 use crate::majority::formed;
 use crate::names::MOVABLE_NAME;
 use crate::node::Witness;
@@ -36,6 +36,45 @@ fn a_stranger_stands_in_for_a_server_only_at_its_own_socket() {
         thread::sleep(3 * A_WHILE);
         assert!([leader, follower].iter().all(|id| group.health(*id).applied <= applied));
     }
+}
+
+/// The last entries are in the folder of the one that is down, and in that of the one that restarts.
+#[test]
+fn the_host_tells_an_older_folder_from_the_last_when_the_pool_has_lost_power() {
+    let ((mut group, servers), mut witness) = (with_servers(3), Witness::default());
+    formed(&group);
+    let [down, restarted, survivor] = group.roles();
+    let (folder, root) = (group.folder(restarted), group.root.path());
+    let (older, last) = (root.join("older"), root.join("last"));
+    come_to_rest(&group, &[0, 1, 2]);
+    group.kill(restarted);
+    copy_folder(&folder, &older);
+    group.start(restarted);
+    group.all_serve();
+    let cut = [(survivor, down), (survivor, restarted), (down, survivor), (restarted, survivor)];
+    cut.iter().for_each(|(from, to)| group.refuse_dials(*from, &group.addresses[*to]));
+    // A cut refuses only new links.
+    for id in [down, restarted] {
+        group.kill(id);
+        group.start(id);
+        comes_to_serve(&group, id);
+    }
+    witness.commit(&group);
+    [down, restarted].into_iter().for_each(|id| group.kill(id));
+    drop(servers);
+    let _successors = Vec::from_iter(group.cluster.servers.iter().map(|at| memory_server(at)));
+    cut.iter().for_each(|(from, to)| group.allow_dials(*from, &group.addresses[*to]));
+
+    fs::rename(&folder, &last).unwrap();
+    fs::rename(&older, &folder).unwrap();
+    group.start(restarted);
+    stay_asking(&group, &[restarted]);
+    group.kill(restarted);
+    group.wipe(restarted);
+    fs::rename(&last, &folder).unwrap();
+    group.start(restarted);
+    comes_to_serve(&group, restarted);
+    witness.commit(&group);
 }
 
 #[test]
