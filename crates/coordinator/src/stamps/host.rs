@@ -44,9 +44,14 @@ impl HostStamp {
 
     pub fn create(seat: Seat, cluster: u64, holds: Stamp) -> io::Result<Self> {
         let file = File::options().write(true).create_new(true).mode(0o600).open(path(seat))?;
-        file.write_all_at(&cluster.to_le_bytes(), 0)?;
         let mut created = Self { file, holds };
+        created.name_cluster(cluster)?;
         created.raise(holds).map(|()| created)
+    }
+
+    /// A cluster's first runs learn its id only after they have started.
+    pub fn name_cluster(&self, cluster: u64) -> io::Result<()> {
+        self.file.write_all_at(&cluster.to_le_bytes(), 0)
     }
 
     pub fn raise(&mut self, to: Stamp) -> io::Result<()> {

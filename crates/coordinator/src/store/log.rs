@@ -54,7 +54,13 @@ struct Writes {
 impl Writes {
     fn have_stored(&mut self, jobs: &[Job]) -> io::Result<()> {
         self.stored = jobs.iter().fold(self.stored, |stored, (it, _)| after(stored, it));
-        self.host.as_mut().map_or(Ok(()), |host| host.raise(self.stored))
+        let Some(host) = &mut self.host else { return Ok(()) };
+        for (change, _) in jobs {
+            if let Change::Notes(notes) = change {
+                host.name_cluster(notes.cluster)?;
+            }
+        }
+        host.raise(self.stored)
     }
 }
 
