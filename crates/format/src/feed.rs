@@ -364,3 +364,10 @@ pub struct Position {
     /// The next page of each steward that has written one since then.
     pub next: BTreeMap<Incarnation, u64>,
 }
+
+impl Position {
+    /// Whether the ledger needs none of that steward's pages up to there.
+    pub fn has_reached(&self, writer: Incarnation, progress: Progress) -> bool {
+        Some(progress.version) < self.since || self.next.get(&writer) >= Some(&progress.pages)
+    }
+}

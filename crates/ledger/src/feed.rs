@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use hotshard_format::feed::{Group, Op, Page, Position, Selection};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::time::UnixMillis;
+use hotshard_map::Doubts;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,9 @@ pub struct Head {
     /// The file that the last block was stored in.
     #[serde(deserialize_with = "database::appended")]
     file: Option<Birth>,
+    /// In the cluster of its standing.
+    #[serde(deserialize_with = "database::appended")]
+    pub doubts: Doubts,
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
@@ -242,6 +246,7 @@ impl Writer {
             standing: Standing::new(),
             skipped: 0,
             file: None,
+            doubts: Doubts::default(),
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;

@@ -129,7 +129,11 @@ impl Ledger {
         let Stamp { cluster, version } = writer.head.standing.whole_since;
         let follower =
             Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random()))
-                .with_past((!values.is_empty()).then_some(cluster), version);
+                .with_past(
+                    (!values.is_empty()).then_some(cluster),
+                    version,
+                    writer.head.doubts.clone(),
+                );
         let store = Store::join_with(config, Some(follower))?;
         Ok(Self { store, deliveries, writer, reader, values, retention, watch, _lock })
     }
@@ -225,7 +229,8 @@ impl Parts<'_> {
     }
 
     fn store_one(self, delivery: Delivery, writer: &mut Writer, timing: &mut Timing) -> Result<()> {
-        let Delivery { position, begins, mut pages, complete, settled, restores, .. } = delivery;
+        let Delivery { position, begins, mut pages, complete, settled, restores, doubts, .. } =
+            delivery;
         let (cluster, follows) = (position.cluster, position.since.is_some());
         let since = Stamp { cluster, version: delivery.whole_since };
         let (mut changes, mut latest) = (0, None);
@@ -251,6 +256,13 @@ impl Parts<'_> {
                 restores.guard_of_any(self.selection) >= Some(Guard::Foreign),
             );
         }
+        // A ledger that starts over has other reasons to doubt all that it had.
+        let starts_over = matches!(begins, Some(Beginning::First | Beginning::Late));
+        head.doubts.extend(doubts.shards);
+        head.doubts.shards.retain(|_, &mut version| {
+            !starts_over && !scanned.has_reached(Stamp { cluster, version })
+        });
+        head.doubts.lossy = doubts.lossy;
         let now = clock::now();
         if head.standing.complete.0 == 0 {
             head.standing.complete = now.wall;

@@ -4,8 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use hotshard_format::feed::Group;
+use hotshard_format::feed::{Group, Position};
+use hotshard_format::slot::Fingerprint;
 use hotshard_format::time::UnixMillis;
+use hotshard_map::{Doubts, Map};
 
 use crate::Selection;
 use crate::feed::Reader;
@@ -30,6 +32,8 @@ pub struct Saved {
     /// It tells this folder from others.
     pub identity: u64,
     standing: Standing,
+    position: Position,
+    doubts: Doubts,
     values: Values,
     unfolded: foldhash::HashMap<Vec<u8>, Row>,
     /// The block after those.
@@ -51,6 +55,8 @@ impl Saved {
             selection: head.selection,
             identity: head.identity,
             standing: head.standing,
+            position: head.position,
+            doubts: head.doubts,
             feed,
             values,
             unfolded,
@@ -113,7 +119,28 @@ impl Saved {
         })
     }
 
-    /// The same with each key's last ids from before the `present` era, which for blocks of format 1 are those of
+    /// Shows each key whose value is from before the `present` era, and may have changed unseen since. That is so
+    /// for all of another cluster's, since nothing says when that ended. The map must be older than this folder.
+    pub fn each_doubtful(
+        &self,
+        present: Present,
+        map: &Map,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut doubts, settings) = (self.doubts.clone(), &map.settings);
+        doubts.foresee(map, &self.position);
+        self.rows(|key, row| {
+            let shard = Fingerprint::of(key, settings.seed, settings.shards).shard();
+            let version = doubts.shards.get(&shard).copied().unwrap_or_default();
+            let is_sure = row.stamp.has_reached(Stamp { cluster: settings.cluster, version });
+            match last(row, present) {
+                Last::Earlier(Some(_)) if !is_sure => visit(key),
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// Like [`each_value`](Self::each_value), with each key's last ids from before the `present` era, which for blocks of format 1 are those of
     /// the last `span`. Returns the time of the last change before that era.
     pub fn each(
         &self,

@@ -1,5 +1,6 @@
 //! What a ledger knows of its own gaps, and so what a restore may claim for its folder.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -146,7 +147,7 @@ impl Timing {
 /// Whether a folder has the last values of its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
-    /// It lacks at most the last second before a loss, as far as anything shows.
+    /// It lacks at most the last changes of its [doubtful](crate::Saved::each_doubtful) keys.
     Current,
     /// Its ledger runs, and has yet to read some changes.
     CatchingUp,
@@ -160,7 +161,7 @@ impl Readiness {
     /// For the changes that were made `before` that version. The map must be older than this call.
     pub fn of(folder: &Path, map: &Map, before: MapVersion) -> Result<Self> {
         let feed = Reader::open(folder)?;
-        let Head { standing, position, .. } = feed.head()?;
+        let Head { standing, position, doubts, .. } = feed.head()?;
         if standing.has_lapsed(Values::snapshot(folder, &feed)?.head.scanned) {
             return Ok(Self::Stale);
         }
@@ -173,13 +174,16 @@ impl Readiness {
             return Ok(Self::CatchingUp);
         }
         let mut found = Self::Current;
-        for (topic, _) in map.feed.items_for(position.id).filter(|it| it.0.version < before) {
+        let items = || map.feed.items_for(position.id).map(|(topic, _)| topic);
+        // A steward that has lost pages appends them again, perhaps to a later segment.
+        let mut lossy = BTreeSet::from_iter(doubts.lossy.into_keys());
+        lossy.extend(items().filter(|it| map.has_lost(*it)).map(|it| it.writer));
+        for topic in items().filter(|it| it.version < before || lossy.contains(&it.writer)) {
             let segment = topic.segment.and_then(|id| map.log_segment(id));
             if segment.is_some_and(|it| !it.replicas.is_empty()) {
                 found = Self::Stopped;
             } else if let Some(aged) = map.feed.aged.get(&topic)
-                && aged.version >= row.since
-                && position.next.get(&topic.writer) < Some(&aged.pages)
+                && !position.has_reached(topic.writer, *aged)
             {
                 return Ok(Self::Stale);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::checksum::Address;
 use hotshard_format::feed::{Progress, Selection};
-use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
+use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::map::set;
@@ -23,6 +23,8 @@ pub struct Feed {
     /// For each item, how far its pages have been there to read for a second. A ledger that has lost one of
     /// those was behind.
     pub aged: BTreeMap<Topic, Progress>,
+    /// For each border, the shards that left the steward there. Release 0.4.0 did not say.
+    pub passed: BTreeMap<Topic, Vec<ShardId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,8 @@ pub enum FeedChange {
     Restored(Vec<Selection>),
     Restores(Restores),
     Aged(Topic, Progress),
+    /// Adds to [`Feed::passed`].
+    Passed(Topic, Vec<ShardId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +134,7 @@ impl Feed {
             FeedChange::Item(topic, row) => {
                 if row.is_none() {
                     self.aged.remove(&topic);
+                    self.passed.remove(&topic);
                 }
                 set(&mut self.items, topic, row);
             }
@@ -137,6 +142,9 @@ impl Feed {
             FeedChange::Restored(all) => self.restored = all,
             FeedChange::Restores(all) => self.restores = all,
             FeedChange::Aged(topic, progress) => drop(self.aged.insert(topic, progress)),
+            FeedChange::Passed(topic, shards) => {
+                self.passed.entry(topic).or_default().extend(shards)
+            }
         }
     }
 }
@@ -145,5 +153,10 @@ impl Map {
     /// A segment whose batches can be read, even if only ledgers still need it.
     pub fn log_segment(&self, id: SegmentId) -> Option<&Segment> {
         self.segment(id).or_else(|| self.feed.retained.get(&id))
+    }
+
+    /// Whether the item is a segment that has no replica left.
+    pub fn has_lost(&self, topic: Topic) -> bool {
+        topic.segment.and_then(|id| self.log_segment(id)).is_some_and(|it| it.replicas.is_empty())
     }
 }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use hotshard_format::feed::{Asked, Group, Note, Op, Position};
+use hotshard_format::slot::Fingerprint;
 use hotshard_format::write::{Error, Outcome, Write, parse_counter};
-use hotshard_node::{Delivery, Follower, Keeper};
+use hotshard_map::Doubts;
+use hotshard_node::{Beginning, Delivery, Follower, Hole, Keeper};
 
 use crate::dice::{Dice, MICRO, MILLI, Nanos};
 use crate::plan::{Gaps, Plan};
@@ -68,6 +70,9 @@ pub struct Feed {
     synced_at: Option<Nanos>,
     position: Position,
     beginnings: u64,
+    /// What the ledger knows that it may lack: the changes of some shards, or any.
+    doubts: Doubts,
+    has_lapsed: bool,
     fates: BTreeMap<Ask, Fates>,
     /// What the feed says that each key holds, since the last gap.
     values: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
@@ -76,7 +81,8 @@ pub struct Feed {
 impl Feed {
     pub fn new(seed: u64) -> Self {
         let (unsynced, synced_at, position, beginnings, fates, values) = Default::default();
-        Self { dice: Dice::new(!seed), unsynced, synced_at, position, beginnings, fates, values }
+        let (dice, doubts, has_lapsed) = (Dice::new(!seed), Doubts::default(), false);
+        Self { dice, unsynced, synced_at, position, beginnings, doubts, has_lapsed, fates, values }
     }
 
     /// Says what is wrong with a group, given those before it.
@@ -131,7 +137,9 @@ impl World {
         let feed = &mut self.feed;
         (feed.unsynced, feed.synced_at) = Default::default();
         let keeper = Box::new(feed.unsynced.clone());
-        Some(Follower::new(vec![prefix.into()], feed.position.clone(), keeper, feed.dice.any()))
+        let follower =
+            Follower::new(vec![prefix.into()], feed.position.clone(), keeper, feed.dice.any());
+        Some(follower.with_past(None, feed.position.since.unwrap_or_default(), feed.doubts.clone()))
     }
 
     pub(crate) fn run_ledger_disk(&mut self) {
@@ -157,6 +165,10 @@ impl World {
         self.tally
             .add("bytes fed", delivery.pages.iter().map(|page| page.groups.len() as u64).sum());
         self.feed.position = delivery.position;
+        self.feed.doubts.extend(delivery.doubts.shards);
+        self.feed.doubts.lossy = delivery.doubts.lossy;
+        self.feed.has_lapsed |= self.feed.beginnings > 0
+            && matches!(delivery.begins, Some(Beginning::Late | Beginning::After(Hole::Aged)));
         if delivery.begins.is_some() {
             self.tally.add("gaps in the feed", self.feed.beginnings.min(1));
             self.feed.beginnings += 1;
@@ -215,21 +227,29 @@ impl World {
         })
     }
 
-    /// The feed has no write that did not apply, none twice, and unless it has a gap, all that did.
+    /// The feed has no write that did not apply, none twice, and all that did unless the ledger knows which it may lack.
     pub(crate) fn compare_feed(&mut self) -> Phase {
         if self.setup.ledger.is_none() {
             return Ok(());
         }
         self.wait_until(|world| {
             let count = |all: &[i64], number| all.iter().filter(|it| **it == number).count();
-            let lacks = |_: &Ask, it: &Fates| {
-                it.acknowledged.iter().any(|&n| count(&it.fed, n) < count(&it.acknowledged, n))
+            let settings = &world.map().settings;
+            let lacks = |Ask(key, ..): &Ask, it: &Fates| {
+                let shard = Fingerprint::of(key.as_bytes(), settings.seed, settings.shards).shard();
+                let is_sure = world.feed.beginnings == 1
+                    || !world.feed.has_lapsed && !world.feed.doubts.shards.contains_key(&shard);
+                is_sure
+                    && it
+                        .acknowledged
+                        .iter()
+                        .any(|&n| count(&it.fed, n) < count(&it.acknowledged, n))
             };
             let kept = &world.map().feed;
             let is_behind =
                 !kept.retained.is_empty() || kept.items.values().any(|it| it.border.is_some());
             let behind = is_behind.then(|| "the ledger does not catch up".into());
-            behind.or_else(|| world.feed.complaint(lacks).filter(|_| world.feed.beginnings == 1))
+            behind.or_else(|| world.feed.complaint(lacks))
         })?;
         let has_more = |Ask(_, _, id, ..): &Ask, it: &Fates| {
             it.fed.len() > it.acknowledged.len() + it.unknown || id.is_some() && it.fed.len() > 1

@@ -1,5 +1,6 @@
 //! `ledger`, `tail` and `restore`.
 
+mod last_changes;
 mod restoring;
 mod traffic;
 

@@ -7,15 +7,15 @@
 mod segment;
 mod source;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
-use hotshard_format::feed::{Page, Position};
+use hotshard_format::feed::{Page, Position, Progress};
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Uptime};
-use hotshard_map::{FeedProposal, Proposal, Restores, Topic};
+use hotshard_map::{Doubts, FeedProposal, Proposal, Restores, Topic};
 
 use self::segment::Tracker;
 use self::source::Source;
@@ -71,6 +71,8 @@ pub struct Delivery {
     /// No page of this version or a later one is known to be missing.
     pub whole_since: MapVersion,
     pub pages: Vec<Page>,
+    /// It has only those shards that this delivery's hole puts in doubt.
+    pub doubts: Doubts,
     /// As far as the map shows, it ends with all changes that were acknowledged by this time.
     pub complete: Moment,
     /// As the map has them.
@@ -104,8 +106,8 @@ pub struct Follower {
     /// The cluster that the ledger has values of, if it has any.
     home: Option<u64>,
     whole_since: MapVersion,
-    /// The stewards that have lost a segment with pages.
-    lossy: BTreeSet<Incarnation>,
+    /// Its shards are those that are yet to be delivered.
+    doubts: Doubts,
     sources: BTreeMap<Incarnation, Source>,
     /// The items that the position needs no more.
     past: Vec<Topic>,
@@ -139,7 +141,7 @@ impl Follower {
             position,
             next_id,
             home: None,
-            lossy: BTreeSet::new(),
+            doubts: Doubts::default(),
             sources,
             past,
             complete,
@@ -154,9 +156,9 @@ impl Follower {
         }
     }
 
-    /// For a ledger that has values of the cluster `home`, and was last delivered this `whole_since`.
-    pub fn with_past(self, home: Option<u64>, whole_since: MapVersion) -> Self {
-        Self { home, whole_since, ..self }
+    /// For a ledger that has values of the cluster `home`, and was last delivered the rest.
+    pub fn with_past(self, home: Option<u64>, whole_since: MapVersion, doubts: Doubts) -> Self {
+        Self { home, whole_since, doubts, ..self }
     }
 
     pub(crate) fn poll(&mut self, ctx: &mut Context) {
@@ -197,7 +199,7 @@ impl Follower {
                 former: self.position.id,
                 ..Position::default()
             };
-            (self.sources, self.past, self.version) = Default::default();
+            (self.sources, self.past, self.version, self.doubts) = Default::default();
             self.deliver(ctx, None, Vec::new());
         }
     }
@@ -221,6 +223,10 @@ impl Follower {
             begins,
             whole_since: self.whole_since,
             pages,
+            doubts: Doubts {
+                lossy: self.doubts.lossy.clone(),
+                shards: std::mem::take(&mut self.doubts.shards),
+            },
             complete: self.complete,
             settled: ctx.map.globals.settled,
             last_forfeit: ctx.map.last_forfeit,
@@ -243,9 +249,9 @@ impl Follower {
                 source.segments.values_mut().for_each(Tracker::interrupt);
             }
             source.read(ctx)?;
-            self.lossy.extend(source.hole.map(|_| *writer));
+            self.doubts.lossy.extend(source.hole.map(|_| (*writer, ctx.map.version.next())));
             let now = Some(ctx.now).filter(|_| ctx.holds_lease() && !is_new_life);
-            source.seek(now, self.lossy.contains(writer))?;
+            source.seek(now, self.doubts.lossy.contains_key(writer))?;
         }
         if ctx.map.globals.awaited < self.whole_since && self.settling.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Feed(FeedProposal::Settle(self.whole_since)));
@@ -280,9 +286,9 @@ impl Follower {
         for (topic, border) in ctx.map.feed.items_for(self.position.id) {
             let source =
                 self.sources.entry(topic.writer).or_insert_with(|| source_of(topic.writer));
-            border
-                .into_iter()
-                .for_each(|border| source.note_border(border, self.lossy.contains(&topic.writer)));
+            border.into_iter().for_each(|border| {
+                source.note_border(border, self.doubts.lossy.contains_key(&topic.writer))
+            });
             if let Some(segment) = topic.segment {
                 let new = || {
                     Tracker::new(Address { segment, born: topic.version, offset: 0 }, self.complete)
@@ -304,7 +310,7 @@ impl Follower {
             .filter(|(it, border)| was_past(it) || self.sources[&it.writer].is_past(it, *border));
         let past = Vec::from_iter(past.map(|(topic, _)| topic));
         let lets_go = !past.iter().all(was_past);
-        let hole = self.sources.values_mut().filter_map(|source| source.hole.take()).max();
+        let hole = self.take_holes(ctx);
         if hole.is_some() {
             self.whole_since = ctx.map.version.next();
         }
@@ -320,7 +326,7 @@ impl Follower {
                 || ctx.map.recoveries.contains_key(writer)
         };
         next.retain(|writer, _| may_come(writer));
-        self.lossy.retain(may_come);
+        self.doubts.lossy.retain(|writer, _| may_come(writer));
         if ctx.holds_lease() {
             self.complete = self
                 .sources
@@ -329,6 +335,20 @@ impl Follower {
                 .fold(ctx.now.min(self.version_came + QUIET), Moment::min);
         }
         self.deliver(ctx, hole.map(Beginning::After), pages);
+    }
+
+    /// Notes whose changes they may hide, and returns the worst.
+    fn take_holes(&mut self, ctx: &Context) -> Option<Hole> {
+        let mut worst = None;
+        for (writer, source) in &mut self.sources {
+            let (hole, skipped) = (source.hole.take(), source.skipped.take());
+            if hole > Some(Hole::Possible) {
+                let missed = |moved: Progress| skipped.is_some_and(|first| first < moved.pages);
+                self.doubts.add(&ctx.map, (self.position.id, *writer), missed);
+            }
+            worst = worst.max(hole);
+        }
+        worst
     }
 
     /// No page of a border's version or a later one is taken until that border is past. The pages that
@@ -348,7 +368,13 @@ impl Follower {
             {}
             let limit = borders.peek().map_or(unseen, |(topic, _)| topic.version);
             let before = pages.len();
-            pages.extend(self.sources.values_mut().filter_map(|source| source.take(limit)));
+            for (writer, source) in &mut self.sources {
+                let Some(page) = source.take(limit) else { continue };
+                if self.doubts.lossy.get(writer).is_some_and(|since| *since <= page.version) {
+                    self.doubts.lossy.remove(writer);
+                }
+                pages.push(page);
+            }
             if pages.len() == before {
                 break;
             }

@@ -52,6 +52,8 @@ pub struct Source {
     lacking: Option<Moment>,
     /// It has passed over lost pages since the last delivery.
     pub hole: Option<Hole>,
+    /// The first of those, if it is known that there were any.
+    pub skipped: Option<u64>,
 }
 
 impl Source {
@@ -81,8 +83,7 @@ impl Source {
             if tracker.is_lost || is_over && !(life == Life::Orphaned && self.lacks_page()) {
                 continue;
             }
-            let row = topic.segment.and_then(|id| ctx.map.log_segment(id));
-            if row.is_some_and(|row| row.replicas.is_empty()) {
+            if ctx.map.has_lost(*topic) {
                 let is_unread =
                     |aged: &Progress| !self.has_reached(*aged) && tracker.pages < aged.pages;
                 let was_behind = ctx.map.feed.aged.get(topic).is_some_and(is_unread);
@@ -113,6 +114,7 @@ impl Source {
         if self.lacking.zip(now).is_some_and(|(at, now)| at + patience < self.read_until().min(now))
         {
             may_be_lost.then_some(()).ok_or(Gap::MissingPage)?;
+            self.skipped.get_or_insert(self.next.unwrap_or(0));
             self.next = Some(self.waiting.keys().next().copied().unwrap_or(self.known.pages));
             (self.lacking, self.hole) = (None, self.hole.max(Some(Hole::Fresh)));
         }

@@ -86,11 +86,34 @@ fn the_feed_has_no_gap_through_moves_deaths_and_the_ledgers_absence() {
     }
 }
 
+#[test]
+fn a_ledger_knows_whose_last_changes_went_with_two_servers() {
+    assert_passes(feed_seeds(24), |seed| {
+        let mut plan = followed(seed);
+        (plan.setup.ledger, plan.setup.shards) = (Some(("k", Gaps::Allowed)), 8);
+        let mut acts =
+            Vec::from_iter([seed, seed + 1].map(|nth| (0, server(nth as usize % 3), crash(300))));
+        // The steward lives on, dies at once, or dies while it has nowhere to append its pages again.
+        acts.extend(
+            [None, Some(0), Some(150 * MILLI)][seed as usize / 3 % 3]
+                .map(|at| (at, Who::Subject, crash(300))),
+        );
+        acts.extend(seed.is_multiple_of(2).then(|| (seed % 7 * 100 * MILLI, LEDGER, crash(200))));
+        let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+        plan.scenes = vec![at(280 + seed % 20, Who::Owner, &moved), on(300, Cue::Write, &acts)];
+        (plan.load.rate, plan.load.span) = (1500, 800 * MILLI);
+        plan
+    });
+}
+
 /// `FEED_SEEDS` asks for more than CI has time for.
+fn feed_seeds(usual: u64) -> u64 {
+    std::env::var("FEED_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}
+
 #[test]
 fn the_feed_is_right_under_random_faults() {
-    let seeds = std::env::var("FEED_SEEDS").map_or(51, |seeds| seeds.parse().unwrap());
-    let tally = assert_passes(seeds, |seed| {
+    let tally = assert_passes(feed_seeds(51), |seed| {
         let plan = Plan::random(seed).with_ledger();
         if seed.is_multiple_of(4) { plan.with_campaigns() } else { plan }
     });

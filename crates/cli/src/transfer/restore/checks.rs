@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hotshard_client::Store;
+use hotshard_client::{REQUEST_LIMIT, Store};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
 use hotshard_map::{Guard, Map};
@@ -13,11 +13,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Args;
 use crate::transfer::summary::plural;
-use crate::transfer::{PATIENCE, PAUSE};
+use crate::transfer::{PATIENCE, PAUSE, allow_retry};
 
 const LOOK: Duration = Duration::from_millis(100);
 /// A ledger that has just been started joins within this time.
 const STARTING: Duration = Duration::from_secs(5);
+const KEYS_AT_ONCE: usize = 256;
 const OR_STALE: &str =
     "to store its values all the same, which can undo spends and deletes, add --stale";
 
@@ -111,6 +112,41 @@ impl Checks<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Counts the lost keys whose last changes the ledger may lack.
+    pub fn count_doubtful(&self, guarded: MapVersion) -> Result<u64> {
+        // Until then the map may list a steward that has died.
+        self.await_version(guarded, |map| map.globals.settled)?;
+        let (map, mut keys, mut count) = (self.map(guarded)?, Vec::new(), 0);
+        Saved::open(&self.args.data)?.each_doubtful(self.present, &map, |key| {
+            keys.push(key.to_vec());
+            if keys.len() == KEYS_AT_ONCE {
+                count += self.count_absent(std::mem::take(&mut keys))?;
+            }
+            Ok(())
+        })?;
+        Ok(count + self.count_absent(keys)?)
+    }
+
+    fn count_absent(&self, mut keys: Vec<Vec<u8>>) -> Result<u64> {
+        let (mut count, mut failing_since) = (0, None);
+        while !keys.is_empty() {
+            let found = self.store.get_many(&keys, REQUEST_LIMIT).wait()?;
+            let mut contents = (0..keys.len()).map(|nth| found.content(nth));
+            keys.retain(|_| match contents.next() {
+                Some(Ok(content)) => {
+                    count += u64::from(content.is_none());
+                    false
+                }
+                _ => true,
+            });
+            if let Some(error) = (0..found.len()).find_map(|nth| found.content(nth).err()) {
+                allow_retry(error, &mut failing_since)?;
+                thread::sleep(PAUSE);
+            }
+        }
+        Ok(count)
     }
 
     /// The ledger's keys that the cluster has, each with a hash of its value.

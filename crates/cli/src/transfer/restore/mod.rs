@@ -58,6 +58,8 @@ struct Summary {
     left_absent: u64,
     /// Those that may lack some ids.
     lacking_ids: u64,
+    /// The lost ones whose last changes the ledger may lack.
+    doubtful: u64,
     ids: u64,
     last_change_ms: Option<u64>,
 }
@@ -70,19 +72,23 @@ pub fn run(mut args: Args) -> Result<()> {
     let present = Present::of(&outset.status)
         .context("the cluster has lost data; run `hotshard accept-loss`, and then this again")?;
     let checks = Checks { args: &args, store: &guests.0[0], present };
-    let Some(run) = begin(&checks, &outset, saved).context("nothing was restored")? else {
+    let Some((run, doubtful)) = begin(&checks, &outset, saved).context("nothing was restored")?
+    else {
         return args
             .output
             .report(&Summary::default(), "No key of this ledger waits for a restore.".to_owned());
     };
     let summary = store(&checks, run)
-        .and_then(|summary| take(&checks, &outset, RestoreStep::End(run), run).map(|()| summary))
+        .and_then(|summary| {
+            take(&checks, &outset, RestoreStep::End(run), run)
+                .map(|()| Summary { doubtful, ..summary })
+        })
         .context("the restore is incomplete; it is safe to run it again")?;
     args.output.report(&summary, summary.text())
 }
 
-/// Returns the run's id, unless there is nothing to do.
-fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u64>> {
+/// Returns the run's id and the number of doubtful keys, unless there is nothing to do.
+fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u64, u64)>> {
     let map = checks.map(outset.status.map_version)?;
     ensure!(map.last_forfeit == outset.status.era_began, OVERTAKEN);
     let Some(guard) = checks.guard(&saved, &map)? else {
@@ -101,6 +107,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
     if is_stricter {
         checks.expect_ledger(&map)?;
     }
+    let doubtful = checks.count_doubtful(restores.guarded)?;
     let id = u64::from_le_bytes(hotshard_link::random()) | 1;
     let overrules = guard == Guard::Replaced
         && restores
@@ -111,7 +118,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
     }
-    Ok(Some(id))
+    Ok(Some((id, doubtful)))
 }
 
 /// Has the map take the step, and waits until every node knows of that.
@@ -168,11 +175,12 @@ fn last_step(value: Option<Value>, replaces: bool) -> Write {
 
 impl Summary {
     fn text(&self) -> String {
-        let Self { restored, deleted, kept, left_absent, lacking_ids, ids, .. } = self;
+        let Self { restored, deleted, kept, left_absent, lacking_ids, doubtful, ids, .. } = self;
         let [restored, ids, deleted] = [(restored, "key"), (ids, "id"), (deleted, "delete")]
             .map(|(&count, noun)| plural(count, noun));
         let mut text = format!("Restored {restored}, {ids} and {deleted}.");
         for (&count, what) in [
+            (doubtful, "may lack their last changes, which were lost with their stewards"),
             (kept, "kept their live values"),
             (left_absent, "stay absent, since they were deleted or expired after the loss"),
             (

@@ -6,7 +6,7 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, SegmentState, Space, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space, Topic,
 };
 
 use super::State;
@@ -116,13 +116,17 @@ impl State {
         }
     }
 
-    fn draw_border(&mut self, writer: Incarnation, border: Border) {
-        self.list(Topic { version: self.next_version(), writer, segment: None }, Some(border));
+    fn draw_border(&mut self, writer: Incarnation, border: Border, shards: Vec<ShardId>) {
+        let topic = Topic { version: self.next_version(), writer, segment: None };
+        self.list(topic, Some(border));
+        if self.map.feed.items.contains_key(&topic) && !self.map.before(Rules::V0_5) {
+            self.change(Change::Feed(FeedChange::Passed(topic, shards)));
+        }
     }
 
     pub(super) fn note_move(&mut self, giver: Incarnation, shard: ShardId, fed: Progress) {
         if fed.pages > 0 && self.map.shards[shard.index()].placement.steward != giver {
-            self.draw_border(giver, Border::Move(fed));
+            self.draw_border(giver, Border::Move(fed), vec![shard]);
         }
     }
 
@@ -137,7 +141,8 @@ impl State {
         for topic in Vec::from_iter(footed.filter(|topic| self.is_open(*topic))) {
             self.list(topic, None);
         }
-        self.draw_border(writer, border);
+        let own = self.map.all_shards().filter(|(_, row)| row.placement.steward == writer);
+        self.draw_border(writer, border, own.map(|(id, _)| id).collect());
     }
 
     fn release_item(&mut self, reader: LedgerId, topic: Topic) {
