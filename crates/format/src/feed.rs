@@ -145,6 +145,12 @@ pub enum Op {
 }
 
 impl Op {
+    /// Whether such a change, which left this `number`, might as well have been the key's first.
+    pub fn starts_anew(self, amount: i128, number: i64) -> bool {
+        matches!(self, Self::Set | Self::SetHash | Self::Delete | Self::DeleteIf)
+            || self == Self::Add && amount == number.into()
+    }
+
     fn returns_text(self) -> bool {
         matches!(self, Self::AddFloat | Self::AddFloatToField | Self::SpendFields)
     }
@@ -160,6 +166,9 @@ pub struct Note<'a> {
 }
 
 impl<'a> Note<'a> {
+    /// The operand of an [`Op::Remember`] that follows a [new start](Op::starts_anew) which older ids have outlived.
+    pub const KEPT_IDS: &'static [u8] = b"kept";
+
     /// What was asked, cut down to what has happened: a guard may leave some fields alone, and a time that has
     /// passed deletes them.
     pub fn effect(&self) -> Option<Asked<'a>> {
@@ -271,7 +280,13 @@ impl<'a> Asked<'a> {
 pub struct Notes(Vec<u8>);
 
 /// A note that lacks its end, and where it lies.
-pub struct Begun(Range<usize>, Op);
+pub struct Begun {
+    place: Range<usize>,
+    op: Op,
+    amount: i128,
+    /// The key remembers some ids already.
+    pub has_ids: bool,
+}
 
 impl Notes {
     pub fn length(&self) -> usize {
@@ -284,7 +299,12 @@ impl Notes {
         let start = self.0.len();
         self.0.reserve(USUAL_NOTE);
         append(&asked, &mut self.0);
-        Some(Begun(start..self.0.len(), asked.op))
+        Some(Begun {
+            place: start..self.0.len(),
+            op: asked.op,
+            amount: asked.amount,
+            has_ids: false,
+        })
     }
 
     /// Gives the note that is begun its [effect](Note::effect).
@@ -295,7 +315,7 @@ impl Notes {
     /// Ends the note, or takes it back if no ledger needs it. Says whether it stays.
     pub fn end(
         &mut self,
-        Begun(Range { start, end }, op): Begun,
+        Begun { place: Range { start, end }, op, amount, has_ids }: Begun,
         result: &Result<Outcome, Error>,
         expires: Option<UnixMillis>,
         seen: &[Seen],
@@ -311,6 +331,9 @@ impl Notes {
             append(&ended, &mut self.0)
         } else {
             self.0.truncate(start)
+        }
+        if has_ids && ended.applied && op.starts_anew(amount, ended.number) {
+            self.add(Op::Remember, Note::KEPT_IDS, None);
         }
         stays
     }

@@ -119,12 +119,17 @@ impl Block {
 
     /// One of format 1 counts as stored when the id clock began.
     pub fn kept(&self, now: Standing) -> Kept {
-        self.kept.unwrap_or(Kept {
-            since: now.whole_since.version,
+        let since = now.whole_since.version;
+        let mut kept = self.kept.unwrap_or(Kept {
+            since,
             clock: 0,
             is_unbroken: false,
             ids_until: LEAST_SPAN,
-        })
+        });
+        if now.longest_span > LEAST_SPAN && kept.clock <= now.learnt {
+            kept.ids_until = kept.ids_until.max(kept.clock + now.longest_span);
+        }
+        kept
     }
 }
 
@@ -226,8 +231,8 @@ pub struct Writer {
     stored: Head,
     /// The oldest block stays until the id clock shows this.
     held_until: u64,
-    /// It has yet to add a block to a folder that another process has written. Nothing in that shows a rollback.
-    is_restart: bool,
+    /// Consumers may have seen the next block's number, as after a restart, since nothing shows a rollback.
+    pub leaps: bool,
 }
 
 impl Writer {
@@ -269,8 +274,8 @@ impl Writer {
         if head.file.is_none() && last_time(&database)?.is_some_and(|it| Some(it) < file.time) {
             head.file = Some(Birth::default());
         }
-        let is_restart = head.identity != identity;
-        Ok(Self { database, file, witness, head, stored, held_until: 0, is_restart })
+        let leaps = head.identity != identity;
+        Ok(Self { database, file, witness, head, stored, held_until: 0, leaps })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -283,7 +288,7 @@ impl Writer {
             block.kept = block.kept.map(|kept| Kept { is_unbroken: true, ..kept });
         }
         if block.follows_gap || !block.pages.is_empty() {
-            if std::mem::take(&mut self.is_restart) || block.follows_gap {
+            if std::mem::take(&mut self.leaps) || block.follows_gap {
                 let leap = (block.time.0 * 1000).saturating_sub(head.blocks.end);
                 (head.file, head.skipped) = (Some(self.file), head.skipped.max(leap));
             }

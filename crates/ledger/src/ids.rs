@@ -10,7 +10,7 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Restoring;
 
 use crate::feed::{Block, Reader};
-use crate::standing::{LEAST_SPAN, SLACK, Standing};
+use crate::standing::{SLACK, Standing};
 use crate::values::{Present, Stamp};
 
 /// An id with its reply, as a key has it.
@@ -33,8 +33,10 @@ struct Trail {
     ids: Ids,
     /// How many gaps are later than its last change.
     gaps_after: Option<usize>,
-    /// Whether its oldest change so far made it anew, so that nothing earlier shows in its value.
+    /// Whether its oldest change so far made it anew, so that nothing earlier shows in its value or its ids.
     is_anew: Option<bool>,
+    /// Older ids have outlived the change that is met next.
+    has_kept_ids: bool,
     /// A restore gave it its value, so of the earlier ids only those count that were given back.
     is_restored: bool,
 }
@@ -54,16 +56,18 @@ impl Recent {
     /// Reads the blocks before `end`. Those of format 1 do not say how long their ids last, so `span` does.
     pub fn read(
         (feed, end): (&Reader, u64),
-        standing: Standing,
+        mut standing: Standing,
         present: Present,
         span: Duration,
     ) -> Result<Self> {
+        standing.learn_span(span);
         let all_lack_some = standing.clock < standing.lacks_ids_until;
         let mut recent = Self { all_lack_some, ..Self::default() };
         let (mut last_clock, mut last_wall) = (None, None);
         for number in (0..end).rev() {
             let Some((mut block, _)) = feed.block(number)? else {
-                recent.all_lack_some |= number < standing.inherited && standing.clock < LEAST_SPAN;
+                recent.all_lack_some |=
+                    number < standing.inherited && standing.clock < standing.longest_span;
                 break;
             };
             let (cluster, kept) = (block.cluster, block.kept(standing));
@@ -133,11 +137,12 @@ impl Trail {
             (Op::Remember, Restoring::LACKING) | (Op::Gap, _) => {
                 (self.ids.whole_to, self.ids.lack_some) = (None, true);
             }
+            (Op::Remember, Note::KEPT_IDS) => self.has_kept_ids = true,
+            // Only the next change says whether ids have outlived it.
+            (Op::Expire, _) => _ = self.is_anew.get_or_insert(false),
             (op, _) if note.is_change() => {
-                let is_first = op == Op::Add && asked.amount == ended.number.into();
-                let replaces =
-                    matches!(op, Op::Set | Op::SetHash | Op::Delete | Op::DeleteIf | Op::Expire);
-                self.is_anew = Some(is_first || replaces);
+                let has_kept_ids = std::mem::take(&mut self.has_kept_ids);
+                self.is_anew = Some(op.starts_anew(asked.amount, ended.number) && !has_kept_ids);
             }
             _ => {}
         }

@@ -69,6 +69,8 @@ struct State {
     /// It needs a scan, even if that cannot begin yet.
     has_lapsed: bool,
     scanned: Stamp,
+    /// Release 0.4.0's last scan has left the keys that it did not find as they were.
+    has_leftovers: bool,
     scans: u64,
     folded: u64,
     changes: u64,
@@ -78,7 +80,7 @@ struct State {
 
 impl State {
     fn unmet_need(&self) -> Option<Need> {
-        self.need.filter(|need| !self.scanned.has_reached(need.from))
+        self.need.filter(|need| self.has_leftovers || !self.scanned.has_reached(need.from))
     }
 }
 
@@ -239,6 +241,7 @@ impl Parts<'_> {
         let State { folded, scans, scanned, .. } = *self.shared.state.lock();
         let (head, is_awaited) =
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
+        head.standing.learn_span(delivery.ids_span);
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
             if matches!(how, Beginning::After(_))
@@ -250,11 +253,10 @@ impl Parts<'_> {
                 );
             }
             head.is_whole = !follows_gap;
-            head.standing.begin(
-                (how, since),
-                scanned,
-                restores.guard_of_any(self.selection) >= Some(Guard::Foreign),
-            );
+            // It may take the place of a folder that another cluster's ledger wrote.
+            writer.leaps = true;
+            let is_foreign = restores.guard_of_any(self.selection) >= Some(Guard::Foreign);
+            head.standing.begin((how, since), scanned, is_foreign);
         }
         // A ledger that starts over has other reasons to doubt all that it had.
         let starts_over = matches!(begins, Some(Beginning::First | Beginning::Late));
@@ -320,6 +322,8 @@ impl Parts<'_> {
     ) -> Result<()> {
         let (mut scan, mut next_fold, mut next_purge) =
             (None::<Scan>, Instant::now(), Instant::now());
+        let has_leftovers = values.has_leftovers(self.selection)?;
+        self.shared.state.lock().has_leftovers = has_leftovers;
         while !self.stop.load(Ordering::Relaxed) {
             let need = {
                 let state = &mut *self.shared.state.lock();
@@ -346,6 +350,7 @@ impl Parts<'_> {
                 }
                 if let Some(present) = present().filter(|present| present.has(scan.need.from)) {
                     scan.need.meet(present, self.selection, &mut values)?;
+                    self.shared.state.lock().has_leftovers = false;
                     tracing::info!("the scan has ended");
                 }
             }

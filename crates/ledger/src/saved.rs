@@ -31,6 +31,8 @@ pub struct Saved {
     pub selection: Selection,
     /// It tells this folder from others.
     pub identity: u64,
+    /// It began together with its cluster.
+    pub is_whole: bool,
     standing: Standing,
     position: Position,
     doubts: Doubts,
@@ -54,6 +56,7 @@ impl Saved {
         Ok(Self {
             selection: head.selection,
             identity: head.identity,
+            is_whole: head.is_whole,
             standing: head.standing,
             position: head.position,
             doubts: head.doubts,

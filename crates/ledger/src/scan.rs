@@ -115,8 +115,9 @@ impl Need {
     pub fn meet(self, present: Present, selection: &Selection, values: &mut Values) -> Result<()> {
         let mut unfound = Vec::new();
         values.each(|key, row| {
-            let is_unfound = !row.stamp.has_reached(self.from) && row.stamp != Stamp::GIVEN_UP;
-            unfound.extend((is_unfound && selection.has(key)).then(|| (key.to_vec(), ())));
+            unfound.extend(
+                (row.is_unfound(self.from) && selection.has(key)).then(|| (key.to_vec(), ())),
+            );
             Ok(())
         })?;
         (values.head.scanned, values.head.scans) = (self.from, values.head.scans + 1);

@@ -33,6 +33,9 @@ pub struct Standing {
     pub clock: u64,
     /// For how many of them the last ids were to be remembered.
     span: u64,
+    /// The longest for which the cluster is known to remember ids, and the id clock when the ledger learnt that.
+    pub longest_span: u64,
+    pub learnt: u64,
     /// When all ids so far may be forgotten, and all those of blocks that were given up.
     ids_until: u64,
     pub lacks_ids_until: u64,
@@ -44,7 +47,7 @@ pub struct Standing {
 
 impl Standing {
     pub fn new() -> Self {
-        let mut new = Self { span: LEAST_SPAN, ..Self::default() };
+        let mut new = Self { span: LEAST_SPAN, longest_span: LEAST_SPAN, ..Self::default() };
         new.lapse();
         new
     }
@@ -77,6 +80,8 @@ impl Standing {
     pub fn begin(&mut self, (how, since): (Beginning, Stamp), scanned: Stamp, is_awaited: bool) {
         let is_new_cluster = since.cluster != self.whole_since.cluster;
         self.has_lapsed = match how {
+            // It has followed no other cluster, and so has all that there is.
+            Beginning::First if self.whole_since.cluster == 0 => false,
             _ if is_new_cluster && is_awaited => self.has_lapsed(scanned),
             Beginning::After(Hole::Possible | Hole::Fresh) => self.has_lapsed(scanned),
             Beginning::First => false,
@@ -92,11 +97,22 @@ impl Standing {
         self.clock = (self.clock + seconds).min(self.ids_until);
     }
 
+    /// Some node remembers ids for this long, so those in earlier gaps and in format 1 may last as long.
+    pub fn learn_span(&mut self, span: Duration) {
+        let more = (span + SLACK).as_secs().saturating_sub(self.longest_span);
+        if more > 0 {
+            (self.longest_span, self.learnt) = (self.longest_span + more, self.clock);
+            self.ids_until = self.ids_until.max(self.clock + self.longest_span);
+            self.lacks_ids_until += if self.lacks_ids_until > 0 { more } else { 0 };
+        }
+    }
+
     /// What the next block says of itself. Its ids are yet to be remembered for `left`, and a gap may hide some.
     pub fn keep(&mut self, left: Option<Duration>, follows_gap: bool) -> Kept {
         self.span = left.map_or(self.span, |left| (left + SLACK).as_secs().max(LEAST_SPAN));
         if left.is_some() || follows_gap {
-            self.ids_until = self.ids_until.max(self.clock + self.span);
+            let span = if follows_gap { self.span.max(self.longest_span) } else { self.span };
+            self.ids_until = self.ids_until.max(self.clock + span);
         }
         Kept {
             since: self.whole_since.version,

@@ -11,6 +11,7 @@ use hotshard_format::ids::MapVersion;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
+use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
 use crate::feed::{self, Reader};
 
@@ -77,6 +78,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// Whether a scan that began then has yet to say what became of the key.
+    pub fn is_unfound(&self, scan: Stamp) -> bool {
+        !self.stamp.has_reached(scan) && self.stamp != Stamp::GIVEN_UP
+    }
+
     /// About what it takes in a hash table.
     fn room(&self) -> usize {
         2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
@@ -115,6 +121,19 @@ impl Values {
 
     pub fn is_empty(&self) -> bool {
         self.head.sum == 0
+    }
+
+    /// Whether a value is older than the last scan, and yet not given up.
+    pub fn has_leftovers(&self, selection: &Selection) -> Result<bool> {
+        let mut has_any = false;
+        if self.head.scans > 0 {
+            self.each(|key, row| {
+                has_any |=
+                    row.value.is_some() && row.is_unfound(self.head.scanned) && selection.has(key);
+                Ok(())
+            })?;
+        }
+        Ok(has_any)
     }
 
     /// Opens the values as they are now, whatever the ledger does later.

@@ -1,6 +1,7 @@
 //! The ledgers, and what each has yet to read of the stewards' [feeds](hotshard_format::feed).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hotshard_format::checksum::Address;
 use hotshard_format::feed::{Progress, Selection};
@@ -25,6 +26,8 @@ pub struct Feed {
     pub aged: BTreeMap<Topic, Progress>,
     /// For each border, the shards that left the steward there. Release 0.4.0 did not say.
     pub passed: BTreeMap<Topic, Vec<ShardId>>,
+    /// The longest that any node has remembered ids, if that is longer than usual. A gap may hide ids for as long.
+    pub ids_span: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +84,7 @@ pub enum FeedChange {
     Aged(Topic, Progress),
     /// Adds to [`Feed::passed`].
     Passed(Topic, Vec<ShardId>),
+    IdsSpan(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +103,8 @@ pub enum FeedProposal {
     Settle(MapVersion),
     /// Makes another version than this one, which shows a ledger that segments can be listed.
     Probe(LedgerId, MapVersion),
+    /// Raises [`Feed::ids_span`].
+    IdsSpan(Duration),
 }
 
 impl Feed {
@@ -140,6 +146,7 @@ impl Feed {
             }
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
             FeedChange::Restored(all) => self.restored = all,
+            FeedChange::IdsSpan(span) => self.ids_span = span,
             FeedChange::Restores(all) => self.restores = all,
             FeedChange::Aged(topic, progress) => drop(self.aged.insert(topic, progress)),
             FeedChange::Passed(topic, shards) => {

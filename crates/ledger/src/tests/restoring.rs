@@ -4,6 +4,7 @@ use hotshard_map::Map;
 
 use super::*;
 use crate::Readiness;
+use crate::standing::Standing;
 
 /// The number of the key's ids, and whether it may lack some.
 fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
@@ -75,6 +76,54 @@ fn a_folder_is_stale_from_a_long_gap_until_its_scan_has_ended() {
     let need = Need { since: stamp(6), from: stamp(6), is_restored: false };
     need.meet(present(CLUSTER, 0), &selection(), &mut folder.values).unwrap();
     assert_eq!(readiness(), Readiness::Current);
+}
+
+#[test]
+fn an_empty_folder_lacks_nothing_of_a_new_cluster_that_waits_for_anothers_values() {
+    let mut standing = Standing::new();
+    standing.begin((Beginning::First, stamp(1)), Stamp::default(), true);
+    assert!(!standing.has_lapsed(Stamp::default()));
+}
+
+#[test]
+fn a_gap_hides_ids_for_as_long_as_the_nodes_remember_them() {
+    for learns_first in [true, false] {
+        let (mut folder, span) = (Folder::new(), Duration::from_secs(600));
+        let learn = |folder: &mut Folder| folder.writer.head.standing.learn_span(span);
+        learns_first.then(|| learn(&mut folder));
+        folder.add(Block { follows_gap: true, ..spend(1, b"a", Some(9)) }, ALL);
+        learn(&mut folder);
+        for (second, lacks_some) in [(100, true), (590, true), (700, false)] {
+            folder.add(spend(second, b"a", Some(8)), ALL);
+            assert_eq!(ids_of(folder.dir.path(), b"a").1, lacks_some, "after {second} s");
+        }
+    }
+}
+
+#[test]
+fn the_ids_of_format_1_last_as_long_as_the_nodes_remember_them() {
+    let (mut folder, span) = (Folder::new(), Duration::from_secs(600));
+    // Such a block does not say when its ids end.
+    folder.writer.commit(spend(0, b"a", Some(9)), ALL, 0).unwrap();
+    folder.writer.head.standing.learn_span(span);
+    folder.span = span;
+    folder.fold();
+    folder.add(spend(100, b"b", Some(9)), Retention { bytes: 0, ..ALL });
+    assert_eq!(ids_of(folder.dir.path(), b"a"), (1, false));
+}
+
+#[test]
+fn keys_that_a_scan_of_an_earlier_release_did_not_find_call_for_another() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    folder.fold();
+    (folder.values.head.scanned, folder.values.head.scans) = (stamp(6), 1);
+    assert!(folder.values.has_leftovers(&selection()).unwrap());
+    let need = Need { since: stamp(0), from: stamp(6), is_restored: false };
+    need.meet(present(CLUSTER, 6), &selection(), &mut folder.values).unwrap();
+    assert!(!folder.values.has_leftovers(&selection()).unwrap());
+    let rows = saved(folder.dir.path(), present(CLUSTER, 9)).unwrap();
+    assert_eq!(rows, expected([("a", Some("9, given up"), 1)]));
 }
 
 /// Release 0.4.0 wrote it for `SET budget:1 1000` and `HS.SPEND budget:1 300 bid`, after its first scan.

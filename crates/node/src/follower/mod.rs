@@ -79,6 +79,7 @@ pub struct Delivery {
     pub settled: MapVersion,
     pub last_forfeit: MapVersion,
     pub uptime: Uptime,
+    pub ids_span: Duration,
     pub restores: Restores,
 }
 
@@ -231,6 +232,7 @@ impl Follower {
             settled: ctx.map.globals.settled,
             last_forfeit: ctx.map.last_forfeit,
             uptime: ctx.map.ageing.uptime,
+            ids_span: ctx.map.feed.ids_span,
             restores: ctx.map.feed.restores.clone(),
         });
     }

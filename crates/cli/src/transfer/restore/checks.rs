@@ -50,10 +50,16 @@ impl Checks<'_> {
     /// The guard that the keys get during this restore, or `None` if it has nothing to do.
     pub fn guard(&self, saved: &Saved, map: &Map) -> Result<Option<Guard>> {
         let (restores, keys) = (&map.feed.restores, &saved.selection);
+        let guard = restores.guard_of_any(keys);
+        let has_no_past = saved.is_whole && saved.cluster() == map.settings.cluster;
+        ensure!(
+            self.args.stale || guard != Some(Guard::Foreign) || !has_no_past,
+            "these keys wait for an earlier cluster's values, and this ledger began with the present one; \
+             use another ledger's folder, or {OR_STALE}"
+        );
         if self.args.replace {
             return Ok(Some(Guard::Replaced));
         }
-        let guard = restores.guard_of_any(keys);
         ensure!(
             guard != Some(Guard::Replaced),
             "a restore with --replace has not ended; run that again"

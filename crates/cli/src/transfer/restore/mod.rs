@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use hotshard_client::{Condition, Expiry, Fields, Kind, REMEMBER_IDS_FOR, Write};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Ids, Last, Present, Saved, Value};
-use hotshard_map::{Guard, RestoreStep, Run};
+use hotshard_map::{Feed, Guard, RestoreStep, Run};
 use serde::Serialize;
 
 use self::checks::Checks;
@@ -38,7 +38,7 @@ pub struct Args {
     /// Store the ledger's values although they may be out of date, which can undo spends and deletes
     #[arg(long)]
     stale: bool,
-    /// The nodes' setting of that name. It is needed only for changes that release 0.4.0 stored
+    /// The nodes' setting of that name. It is needed only if it was longer when the changes were made
     #[arg(long, value_name = "SECONDS", default_value_t = REMEMBER_IDS_FOR.as_secs() as u32)]
     remember_ids: u32,
     #[command(flatten)]
@@ -135,7 +135,8 @@ fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Re
 
 fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
-    let restores = checks.map(MapVersion(1))?.feed.restores;
+    let Feed { restores, ids_span, .. } = checks.map(MapVersion(1))?.feed;
+    let span = ids_span.max(Duration::from_secs(args.remember_ids.into()));
     let overrules = restores.run(run).context(OVERTAKEN)?.overrules;
     let (mut saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
     if overrules {
@@ -144,18 +145,17 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
-    let time =
-        saved.each(present, Duration::from_secs(args.remember_ids.into()), |key, last, ids| {
-            unknown.remove(key);
-            let value = match last {
-                Last::Earlier(value) => Some(value),
-                Last::GivenUp(value) => Some(args.stale.then_some(value)),
-                // Its value stays the other folder's, and so do its ids.
-                Last::Present if overrules => return Ok(()),
-                Last::Present => None,
-            };
-            sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
-        })?;
+    let time = saved.each(present, span, |key, last, ids| {
+        unknown.remove(key);
+        let value = match last {
+            Last::Earlier(value) => Some(value),
+            Last::GivenUp(value) => Some(args.stale.then_some(value)),
+            // Its value stays the other folder's, and so do its ids.
+            Last::Present if overrules => return Ok(()),
+            Last::Present => None,
+        };
+        sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
+    })?;
     unknown
         .keys()
         .try_for_each(|key| sender.add(key, Ids::default(), Some(last_step(None, true))))?;
@@ -180,7 +180,7 @@ impl Summary {
             .map(|(&count, noun)| plural(count, noun));
         let mut text = format!("Restored {restored}, {ids} and {deleted}.");
         for (&count, what) in [
-            (doubtful, "may lack their last changes, which were lost with their stewards"),
+            (doubtful, "may lack their last changes, since their stewards ended with the loss"),
             (kept, "kept their live values"),
             (left_absent, "stay absent, since they were deleted or expired after the loss"),
             (

@@ -9,7 +9,7 @@ use hotshard_cluster::{Role, Spec, http_get};
 use hotshard_map::Map;
 
 use super::{ask, is_refused_as_lost, tail, with_ledger};
-use crate::support::{Local, Running, eventually, fails, succeeds};
+use crate::support::{Local, Running, eventually, fails, hotshard, succeeds};
 
 fn lag(local: &Local) -> Option<f64> {
     let (_, text) = http_get(local.cluster.process(Role::Ledger, 0).metrics?, "/metrics").ok()?;
@@ -145,6 +145,50 @@ fn a_new_cluster_guards_the_keys_of_a_ledger_that_joins_it() {
     succeeds(&mut new.command("restore old"));
     assert_eq!(ask::<(i64, i64)>(&mut new.redis(0), spend), (1, 700));
     assert_eq!(ask::<i64>(&mut new.redis(0), "INCRBY budget:0 70"), 770);
+}
+
+#[test]
+fn a_ledger_that_began_with_the_new_cluster_restores_nothing_and_reuses_no_number() {
+    let Local { cluster, dir: old } = new_cluster_after(&["SET budget:0 1000"]);
+    drop(cluster);
+    let new = with_ledger();
+    write(&new, &["SET budget:1 5"]);
+    tail(&new, "ledger-0", 1);
+    let folders = [old.path().join("old"), new.path("ledger-0")];
+    let [earlier, later] = folders.each_ref().map(|folder| {
+        let text = succeeds(hotshard(["tail"]).arg(folder));
+        text.lines().last().unwrap().parse::<serde_json::Value>().unwrap()["block"].as_u64()
+    });
+    assert!(earlier < later, "{earlier:?} and {later:?}");
+
+    let _ledger =
+        Running::start(new.command("ledger --prefix budget: user:").arg("--data").arg(&folders[0]));
+    eventually("the keys wait", || is_refused_as_lost(&mut new.redis(0), "HDEL budget:2 a"));
+    fails(&mut new.command("restore ledger-0"), "use another ledger's folder");
+    succeeds(new.command("restore").arg(&folders[0]));
+    assert_eq!(budgets(&new), [Some(1000), Some(5)]);
+}
+
+#[test]
+fn no_spend_from_a_gap_is_charged_again_although_its_budget_has_started_anew() {
+    let mut local = Local::with(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    let spend = |nth| format!("HS.SPEND key:{nth} 100 bid");
+    for nth in 0..3 {
+        write(&local, &[&format!("SET key:{nth} 100"), &spend(nth)]);
+    }
+    let store = local.embed();
+    eventually("the map knows for how long a gap hides ids", || {
+        store.with_map(|map| map.feed.ids_span.as_secs()) == Some(3600)
+    });
+    store.leave(crate::support::PATIENCE);
+    let _ledger = super::scanned(&local, "--data late");
+    write(&local, &["HS.INCRBY key:0 900 top-up", "SET key:1 900", "DEL key:2", "SET key:2 900"]);
+    write(&local, &["SET key:3 900", &spend(3)]);
+    tail(&local, "late", 7);
+    lose_all(&mut local);
+    assert_eq!(local.json("restore late")["lacking_ids"], 3);
+    assert!((0..3).all(|nth| is_refused_as_lost(&mut local.redis(0), &spend(nth))));
+    assert_eq!(ask::<(i64, i64)>(&mut local.redis(0), &spend(3)), (1, 800));
 }
 
 #[test]

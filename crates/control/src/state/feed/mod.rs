@@ -48,6 +48,11 @@ impl State {
                     self.change(Change::Feed(FeedChange::Ledger(id, Some(row.clone()))));
                 }
             }
+            FeedProposal::IdsSpan(span) => {
+                if span > self.map.feed.ids_span {
+                    self.change(Change::Feed(FeedChange::IdsSpan(span)));
+                }
+            }
             FeedProposal::Settle(version) => {
                 if self.map.globals.awaited < version {
                     self.barrier();
@@ -73,6 +78,15 @@ impl State {
                 }
                 topics.into_iter().for_each(|topic| self.release_item(id, topic));
             }
+        }
+    }
+
+    /// Release 0.4.0 did not say how old its pages were, so a ledger that loses any of them counts as behind.
+    pub(super) fn age_older_pages(&mut self) {
+        let all = Progress { pages: u64::MAX, version: self.map.version, ..Progress::default() };
+        let segments = self.map.feed.items.keys().filter(|topic| topic.segment.is_some());
+        for topic in Vec::from_iter(segments.copied()) {
+            self.change(Change::Feed(FeedChange::Aged(topic, all)));
         }
     }
 
@@ -230,6 +244,18 @@ impl State {
 mod tests {
     use super::*;
     use crate::state::tests::with_servers;
+
+    #[test]
+    fn the_pages_of_release_0_4_count_as_aged() {
+        let mut state = with_servers(3);
+        state.map.globals.rules = Rules::V0_4;
+        state.follow(Incarnation(1), LedgerId(1), LedgerId(0), Vec::new());
+        let segment = Some(SegmentId(1));
+        let topic = Topic { version: state.map.version, writer: Incarnation(2), segment };
+        state.list(topic, None);
+        state.adopt(Rules::LATEST);
+        assert_eq!(state.map.feed.aged.get(&topic).map(|it| it.pages), Some(u64::MAX));
+    }
 
     #[test]
     fn a_late_repeat_brings_no_former_ledger_back() {

@@ -70,6 +70,7 @@ impl State {
         }
         if old < Rules::V0_5 {
             self.guard_unrestored();
+            self.age_older_pages();
         }
     }
 

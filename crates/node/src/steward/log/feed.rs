@@ -7,7 +7,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::feed::{Part, Progress};
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, REMEMBER_IDS_FOR};
 use hotshard_map::{FeedProposal, Proposal, SegmentState, Topic};
 
 use super::Log;
@@ -46,6 +46,7 @@ pub struct Feeder {
     stretches: Vec<Stretch>,
     ageing: Every,
     ended: EndedFeeds,
+    telling_span: Every,
 }
 
 /// Whether a server still had the item's segment [`AGED`] after that moment.
@@ -84,6 +85,15 @@ impl Feeder {
         let aged = Vec::from_iter(aged.map(|it| (it.topic, it.progress)));
         if !aged.is_empty() && self.ageing.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Feed(FeedProposal::Aged(aged)));
+        }
+    }
+
+    fn tell_span(&mut self, ctx: &mut Context) {
+        let span = ctx.config.remember_ids_for;
+        if span > ctx.map.feed.ids_span.max(REMEMBER_IDS_FOR)
+            && self.telling_span.proposal_due(ctx.now)
+        {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::IdsSpan(span)));
         }
     }
 
@@ -145,6 +155,7 @@ impl Log {
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
         self.feeder.tell_aged(ctx, self.committed);
         self.feeder.ended.tell_aged(ctx);
+        self.feeder.tell_span(ctx);
         if let Some(batch) = self.rescue_pages(ctx) {
             self.feeder.noted = self.feeder.noted.max(batch.next());
         }

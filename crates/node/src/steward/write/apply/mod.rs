@@ -265,7 +265,8 @@ impl<'a> State<'a> {
                 self.ids.push(Seen::new(id, used, &part, terms.until));
             }
         }
-        if let (Some((note, ids)), Some(notes)) = (note, &mut self.notes) {
+        if let (Some((mut note, ids)), Some(notes)) = (note, &mut self.notes) {
+            note.has_ids = ids > 0 || !self.ids.chunks().numbers().is_empty();
             let has_fields = || self.value.as_ref().is_some_and(|it| it.len() > 0);
             let expires = self.expires.filter(|_| self.kind != Kind::Hash || has_fields());
             self.changed |= notes.end(note, &result, expires, &self.ids.list()[ids..]);
