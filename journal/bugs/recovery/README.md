@@ -27,3 +27,10 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [replace-closes-other-part](replace-closes-other-part.md) | 2027-01-09 | `restore --replace` of one part closed the other part's live keys. |
 | [departed-steward-hides-lag](departed-steward-hides-lag.md) | 2027-01-09 | `restore` took an absent ledger as current if the steward of its missed writes had left. |
 | [upgrade-leaves-keys-unguarded](upgrade-leaves-keys-unguarded.md) | 2027-01-09 | An upgrade before a restore left lost keys unguarded. |
+| [last-changes-go-unmentioned](last-changes-go-unmentioned.md) | 2027-01-10 | `restore` did not say that it may lack the last changes. |
+| [departed-node-makes-a-ledger-stale](departed-node-makes-a-ledger-stale.md) | 2027-01-10 | `restore` refused a ledger that had missed nothing. |
+| [gap-forgets-long-ids](gap-forgets-long-ids.md) | 2027-01-10 | With a long `--remember-ids`, a restore let repeats be charged twice. |
+| [top-up-hides-ids](top-up-hides-ids.md) | 2027-01-10 | After a gap and a top-up, a restore let a spend be charged twice. |
+| [loss-in-an-upgrade-hides-lag](loss-in-an-upgrade-hides-lag.md) | 2027-01-10 | After a loss during an upgrade, `restore` took a stale ledger. |
+| [given-up-keys-return-after-an-upgrade](given-up-keys-return-after-an-upgrade.md) | 2027-01-10 | Keys that were given up under 0.4.0 came back at the next restore. |
+| [empty-ledger-in-a-new-cluster](empty-ledger-in-a-new-cluster.md) | 2027-01-10 | An empty ledger in a new cluster reused numbers, and stayed stale. |
