@@ -29,7 +29,7 @@ pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Ve
     let mut advice = Vec::from_iter(for_placement(status, view, leader));
     for rack in racks {
         let lacks = [
-            for_pool(rack, view, leader),
+            for_pool(rack, view),
             for_coordinators(rack, view).or_else(|| for_leases(rack, status, view)),
             for_nodes(rack, status),
         ];
@@ -54,13 +54,12 @@ fn for_placement(status: &Status, view: View, leader: &Leader) -> Option<String>
     })
 }
 
-fn for_pool(rack: Rack, view: View, leader: &Leader) -> Option<String> {
+fn for_pool(rack: Rack, view: View) -> Option<String> {
     let (map, state) = (view.map, &view.state);
     let usable = map.servers.iter().filter(|(_, row)| row.is_usable()).map(|(id, _)| *id);
     let (lost, left): (Vec<ServerId>, Vec<ServerId>) =
         usable.partition(|id| map.rack_of(*id) == Some(rack));
-    let room = state.pool.room_without(&lost, map, state.crew);
-    let excess = leader.cleaner.excess(room, view).div_ceil(1 << 20);
+    let excess = view.stock.room_without(&lost, state).min(0).unsigned_abs().div_ceil(1 << 20);
     if left.len() < 2 {
         Some("puts would lack two memory servers; add one elsewhere".to_owned())
     } else if left.len() < lost.len() && view.coordinator_racks.contains(&Some(rack)) {

@@ -48,7 +48,7 @@ pub const MOST_FRAMING: usize = 128;
 pub const USUAL_REPLY: usize = 6;
 pub const USUAL_UPDATE: usize = 16;
 
-/// The new content of one slot. Its offset counts from the start of the batch.
+/// The new content of one slot. Its offset counts from the start of the batch, unless it is [buried](Slot::buried).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     pub shard: ShardId,

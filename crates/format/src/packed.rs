@@ -32,6 +32,8 @@ pub struct PackedWrite {
     pub patience: u16,
     /// See [`Write::stores`].
     pub stores: bool,
+    /// See [`Write::may_repeat`].
+    pub may_repeat: bool,
 }
 
 impl PackedWrite {
@@ -56,7 +58,8 @@ impl PackedWrite {
         }
         let least = u16::from(!patience.is_zero());
         let patience = patience.as_millis().try_into().unwrap_or(u16::MAX).max(least);
-        Ok(Self { bytes, key_length: key.len() as u16, patience, stores: write.stores() })
+        let (stores, may_repeat) = (write.stores(), write.may_repeat());
+        Ok(Self { bytes, key_length: key.len() as u16, patience, stores, may_repeat })
     }
 
     #[inline]

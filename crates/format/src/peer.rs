@@ -142,6 +142,8 @@ pub enum Message<'a> {
     Shed(RequestId),
     /// The sender is loading about so many distinct keys, or with zero cannot tell. It only guides the tables' growth.
     Loading(u64),
+    /// The write is no repeat, and was not applied because the pool is tight. It may be sent again.
+    NoRoom(RequestId),
 }
 
 /// What they say of the [chunks](crate::seen::Chunks) of one key.
@@ -178,6 +180,7 @@ impl<'a> Message<'a> {
             | Self::Tallies(request, _)
             | Self::Refused(request)
             | Self::Shed(request)
+            | Self::NoRoom(request)
             | Self::Failed(request, _) => Some(request),
             _ => None,
         }
@@ -320,7 +323,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..24, LOOKUP..=LAST_WRITTEN], noise: Vec<u8>) {
+        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..26, LOOKUP..=LAST_WRITTEN], noise: Vec<u8>) {
             let bytes = [&[kind], &noise[..]].concat();
             if let Some((message, _)) = Message::decode(&bytes) {
                 let mut again = Vec::new();

@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::checksum::{Address, Checksums};
 use crate::fields::{Fields, MARK_BYTES};
 use crate::rules::{Rule, upheld};
-use crate::seen::LossMark;
+use crate::seen::{Chunks, LossMark, Seen};
 use crate::slot::Slot;
 use crate::time::{NotAhead, UnixMillis};
 use crate::write::Error;
@@ -190,6 +190,13 @@ impl<'a> Record<'a> {
         };
         let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
         Some((head, Self { key, expires, ..Flags(head.flags.get()).record() }, digest, rest))
+    }
+
+    /// The tombstone that a value's record stands for under a [buried](Slot::buried) slot.
+    pub fn buried(self) -> Self {
+        let (chunks, list) = Chunks::read_from_prefix(self.ids).unwrap_or_default();
+        let expires = Some(Seen::latest(Seen::all_in(list)).max(chunks.until()).as_expiry());
+        Self { key: self.key, role: Role::Tombstone, expires, ids: self.ids, ..Self::default() }
     }
 
     /// What readers see of it.

@@ -60,7 +60,8 @@ impl KeyProof {
 
 /// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21), segment (22),
 /// the version's lower bits (43), hidden (1), its upper bits (4), whether the proven key is a hash (1), and
-/// the [`KeyProof`] or zero (59). An empty slot has tag zero and keeps a version.
+/// the [`KeyProof`] or zero (59). An empty slot has tag zero and keeps a version. A hidden slot has no proof, and
+/// the bit for a hash then says that it is [buried](Slot::buried).
 ///
 /// The version is that of the batch which last changed this one slot, so no content recurs at an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,7 +116,7 @@ impl Slot {
     /// This slot, once its batch lies at `offset` in `segment`.
     #[inline]
     pub fn placed(self, segment: SegmentId, offset: u32) -> Self {
-        if self.is_empty() {
+        if self.is_empty() || self.is_buried() {
             return self;
         }
         self.with(SEGMENT, segment.0.into()).with(OFFSET, ((self.offset() + offset) / 8).into())
@@ -155,7 +156,7 @@ impl Slot {
     /// Whether it has a [proof](Self::proof), and its key holds a hash.
     #[inline]
     pub fn proves_hash(self) -> bool {
-        self.top >> HASH_AT & 1 == 1
+        self.top >> HASH_AT & 1 == 1 && !self.is_hidden()
     }
 
     /// Only a visible value with no ids and no mark of their loss may have one, and an older release's has
@@ -186,6 +187,22 @@ impl Slot {
     #[inline]
     pub fn hidden(self) -> Self {
         self.with(HIDDEN, 1)
+    }
+
+    /// This slot of a value, once the key is deleted and the record stays where it is as [its tombstone](crate::record::Record::buried).
+    pub fn buried(self) -> Self {
+        Self { top: self.top & TOP_VERSION | 1 << HASH_AT, ..self.hidden().with(EXPIRING, 1) }
+    }
+
+    #[inline]
+    pub fn is_buried(self) -> bool {
+        self.is_hidden() && self.top >> HASH_AT == 1
+    }
+
+    /// As the slot of a batch's update: whether that batch has a record for it.
+    #[inline]
+    pub fn brings_record(self) -> bool {
+        !self.is_empty() && !self.is_buried()
     }
 
     /// Whether it is a key's: neither empty nor hidden. Lookups, scans and counts skip the others.

@@ -164,6 +164,14 @@ impl Write {
         })
     }
 
+    /// Whether it has ids, and changes nothing if its key has seen them.
+    #[doc(hidden)]
+    #[inline]
+    pub fn may_repeat(&self) -> bool {
+        let mut changing = self.steps().iter().filter(|step| !step.only_reads()).peekable();
+        changing.peek().is_some() && changing.all(|step| step.id_and_use().is_some())
+    }
+
     /// Whether it changes nothing, whatever the key holds.
     #[inline]
     pub fn only_reads(&self) -> bool {

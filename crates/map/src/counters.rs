@@ -71,6 +71,8 @@ counters! {
     stored_bytes,
     /// Expired keys that were deleted
     expirations,
+    /// Keys with ids that went while the pool had no room for their tombstones
+    burials,
     /// Lost records that were deleted after an operator had accepted the loss
     forfeits,
     /// New ids that were stored

@@ -12,10 +12,6 @@ const AFTERMATH: Nanos = 2 * SECOND;
 /// Wall clocks count whole milliseconds.
 const ROUNDING: Nanos = 2 * MILLI;
 
-/// An idle link shows a peer's wall clock only to within a second, plus the drift of two. So the peers may not
-/// outvote a clock that is ahead by less than this.
-const UNTOLD_MILLIS: i64 = 1200;
-
 /// The longest that the network takes to use a path that is back.
 const RETRANSMISSION: Nanos = 400 * MILLI;
 
@@ -42,8 +38,6 @@ pub struct Excuses {
     /// The times in which a former table had no other to be compared with.
     lone_tables: Vec<(Nanos, Nanos)>,
     wall_steps: Vec<(Host, i64)>,
-    /// A node whose clock had stepped started out of reach of all others, so none could outvote it.
-    stepped_alone: bool,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
     /// A second server was lost during such a time. One that is only away is no excuse.
@@ -96,36 +90,24 @@ impl Excuses {
         self.wall_steps.push((host, millis));
     }
 
-    pub fn started_alone(&mut self, node: Host) {
-        self.stepped_alone |= self.wall_steps.iter().any(|(host, _)| *host == node);
-    }
-
-    pub fn was_crowded(&self) -> bool {
-        self.troubles.iter().any(|(trouble, ..)| *trouble == Trouble::Short(Space::Crowded))
-    }
-
-    /// How early and how late a key may expire. One clock that is far ahead must make no difference, and
+    /// How early and how late a key may expire. One clock that is ahead must make no difference, and
     /// while the nodes' clocks are right, nor may any delay or one coordinator's clock.
     pub fn expiry_slack(&self) -> [Nanos; 2] {
         let stepped = match self.wall_steps[..] {
-            [(_, 0..)] if !self.stepped_alone => 0,
+            [(_, 0..)] => 0,
             _ => self.wall_steps.iter().map(|(_, millis)| millis.unsigned_abs()).sum(),
         };
         // The coordinators' time is as old as the grant that carried it, so at most a lease old.
         let delayed =
             self.troubles.iter().any(|(trouble, ..)| !matches!(trouble, Trouble::Short(_)));
         let most = (stepped + if delayed { 600 } else { 50 }) * MILLI;
-        let untold = match self.wall_steps[..] {
-            [(_, millis @ 0..=UNTOLD_MILLIS)] => millis.unsigned_abs() * MILLI + ROUNDING,
-            _ => 0,
-        };
         let wrong = |role: Hosts| {
             role.iter().filter(|host| self.wall_steps.iter().any(|(it, _)| it == host)).count()
         };
         match (wrong(Hosts::NODES), wrong(Hosts::COORDINATORS)) {
             (0, ..=1) => [ROUNDING; 2],
             (0, _) => [ROUNDING, most],
-            (1, 0) => [most.min(600 * MILLI), most.max(untold)],
+            (1, 0) => [most.min(600 * MILLI), most],
             _ => [most; 2],
         }
     }

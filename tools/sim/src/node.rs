@@ -106,12 +106,6 @@ impl NodeProcess {
 
 impl World {
     pub(crate) fn start_node(&mut self, n: usize) {
-        let is_heard = |it| self.is_up(it) && self.net.connects(Host::Node(n), it, self.now());
-        if !(0..self.setup.nodes).filter(|it| *it != n).map(Host::Node).any(is_heard)
-            && self.now() < self.faults.healed_at
-        {
-            self.faults.excuses.started_alone(Host::Node(n));
-        }
         let is_guest = self.setup.guest && n == self.setup.nodes - 1;
         // A guest has either no memory at all, or memory for copies only.
         let no_shards = is_guest && self.setup.nodes > 3;

@@ -62,7 +62,7 @@ impl World {
             let is_damaged = |entry: &Entry<'_>| {
                 let Entry::Update(Update { slot, .. }) = *entry else { return false };
                 let record = at.plus(slot.offset());
-                !slot.is_empty() && Record::decode(from(record), record, &checksums).is_none()
+                slot.brings_record() && Record::decode(from(record), record, &checksums).is_none()
             };
             if batch.entries.iter().any(is_damaged) {
                 break;

@@ -70,6 +70,32 @@ fn the_ids_of_spends_never_fill_a_crowded_pool() {
     eventually("spends go on", || batches.next().unwrap().0);
 }
 
+/// The ids come while the pool is ample, and nothing writes their keys again.
+#[test]
+fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
+    let keys_without_ids = crowded(|_| {}).2;
+    let local = Local::with(|spec| {
+        (spec.memory, spec.segment_bytes, spec.nodes) = (MEMORY, 4 << 20, 3);
+        spec.add_flags(Role::Node, ["--remember-ids=1"]);
+    });
+    let mut redis = local.redis(0);
+    for first in (0..10_000).step_by(100) {
+        let mut lists = redis::pipe();
+        for budget in first..first + 100 {
+            lists.cmd("MULTI");
+            (0..60).for_each(|id| _ = lists.cmd("HS.INCRBY").arg((budget, 1, id)));
+            lists.cmd("EXEC");
+        }
+        eventually("the ids are taken", || lists.exec(&mut redis).is_ok());
+    }
+    let (store, mut keys) = (local.embed(), 0);
+    eventually("the keys have the room of the ids", || {
+        keys = fill(&store, keys);
+        eprintln!("{keys} of {keys_without_ids}");
+        keys * 100 >= keys_without_ids * 92
+    });
+}
+
 #[test]
 fn a_load_gets_none_of_the_room_of_nodes_that_are_away() {
     let (mut local, store, keys) = crowded(|_| {});

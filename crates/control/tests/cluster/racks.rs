@@ -193,6 +193,21 @@ fn the_status_names_what_each_rack_would_take_with_it() {
     }
 }
 
+/// Each rack is one server, so both must change at the same fill.
+#[test]
+fn the_advice_on_racks_agrees_with_the_room_after_the_loss_of_a_server() {
+    let mut verdicts = Vec::from_iter((28..=52).step_by(2).map(|percent| {
+        let mut cluster = filled(&shape("abc"), percent);
+        cluster.run(ms(5000));
+        let status = cluster.status();
+        let is_advised = status.rack_advice.concat().contains("the pool would hold");
+        assert_eq!(is_advised, status.room_after_loss_bytes.unwrap() < 0, "at {percent}%");
+        is_advised
+    }));
+    verdicts.dedup();
+    assert_eq!(verdicts, [false, true]);
+}
+
 #[test]
 fn the_sides_are_whole_again_after_a_server_has_been_away() {
     for racks in ["abcabcabcabc", "abcd"] {

@@ -41,6 +41,11 @@ impl Asker {
         ctx.peers.send_patiently(self.peer, &Message::Shed(self.request));
     }
 
+    /// Has a write wait for room at its origin, where it holds up no delete or repeat of its key.
+    pub fn hand_back(self, ctx: &mut Context) {
+        ctx.peers.send_patiently(self.peer, &Message::NoRoom(self.request));
+    }
+
     pub fn turn_away(self, ctx: &mut Context, why: Unreadable) {
         match why {
             Unreadable::ForNow => ctx.peers.send(self.peer, &Message::Refused(self.request)),

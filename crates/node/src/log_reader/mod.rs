@@ -47,7 +47,7 @@ impl Checked {
 
     fn damaged(&self, checksums: &Checksums) -> Vec<Slot> {
         let slots = self.stored.entries.iter().filter_map(|entry| match entry {
-            Entry::Update(update) if !update.slot.is_empty() => Some(update.slot),
+            Entry::Update(update) if update.slot.brings_record() => Some(update.slot),
             _ => None,
         });
         slots.filter(|&slot| self.record(slot, checksums).is_none()).collect()

@@ -149,6 +149,7 @@ impl Node {
             | Message::Page { request, .. }
             | Message::Refused(request)
             | Message::Shed(request)
+            | Message::NoRoom(request)
             | Message::Failed(request, _) => self.origin.replied(ctx, request, message),
         }
     }

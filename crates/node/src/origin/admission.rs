@@ -23,6 +23,8 @@ const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
 const QUEUE: Duration = Overload::LONG_LINE;
 
+pub const CLASSES: usize = 5;
+
 /// Each class of jobs has its own [`Admission`], and they start in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -33,19 +35,22 @@ pub enum Class {
     Bulk,
     /// The batches of callers with many lookups under way, behind which the others should not wait.
     Deep,
+    /// The writes with ids in a tight pool. Each goes to its steward once, in case it is a repeat.
+    Repeats,
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Light, Self::Stores, Self::Bulk, Self::Deep];
+    pub const ALL: [Self; CLASSES] =
+        [Self::Light, Self::Stores, Self::Bulk, Self::Deep, Self::Repeats];
 
     /// Whether its jobs are the writes that can overload a log.
     #[inline]
     pub fn fills_logs(self) -> bool {
-        matches!(self, Self::Stores | Self::Bulk)
+        matches!(self, Self::Stores | Self::Bulk | Self::Repeats)
     }
 }
 
-impl Index<Class> for [Admission; 4] {
+impl Index<Class> for [Admission; CLASSES] {
     type Output = Admission;
 
     #[inline]
@@ -54,7 +59,7 @@ impl Index<Class> for [Admission; 4] {
     }
 }
 
-impl IndexMut<Class> for [Admission; 4] {
+impl IndexMut<Class> for [Admission; CLASSES] {
     #[inline]
     fn index_mut(&mut self, class: Class) -> &mut Admission {
         &mut self[class as usize]
@@ -71,6 +76,10 @@ pub struct Pass {
 }
 
 impl Pass {
+    pub fn weight(self) -> usize {
+        self.weight
+    }
+
     pub fn has_started(self) -> bool {
         self.started.is_some()
     }
@@ -93,13 +102,13 @@ pub struct Quota(usize);
 
 impl Quota {
     /// In saturation each class gets as much, so that none crowds out another.
-    pub const LEAST: [usize; 4] = [LEAST_QUOTA; 4];
+    pub const LEAST: [usize; CLASSES] = [LEAST_QUOTA; CLASSES];
 
     /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
     /// Bulk writes get the least while the thread is `shared` with lookups.
-    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; 4] {
+    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; CLASSES] {
         self.0 = if behind { self.0 / 2 } else { self.0 + self.0 / 4 }.clamp(LEAST_QUOTA, WINDOW);
-        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }, self.0]
+        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }, self.0, LEAST_QUOTA]
     }
 }
 
@@ -276,7 +285,7 @@ mod tests {
         assert_eq!(behind, [4096, 2048, 1024, 512, LEAST_QUOTA, LEAST_QUOTA]);
         assert_eq!(
             (0..20).map(|_| quota.next(false, true)).max(),
-            Some([WINDOW, WINDOW / 2, LEAST_QUOTA, WINDOW])
+            Some([WINDOW, WINDOW / 2, LEAST_QUOTA, WINDOW, LEAST_QUOTA])
         );
     }
 

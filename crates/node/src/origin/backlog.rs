@@ -222,9 +222,8 @@ mod tests {
         }
     }
 
-    /// A known issue: the line that a shortage leaves is taken for an overload.
+    /// The line that a shortage leaves is no sign of an overload.
     #[test]
-    #[should_panic(expected = "refused with room")]
     fn puts_that_waited_for_room_go_on_when_it_comes() {
         let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
         for millis in 0..510 {

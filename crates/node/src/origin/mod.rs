@@ -10,6 +10,7 @@ mod orphans;
 mod scan;
 mod shared_reads;
 mod shedding;
+mod shortage;
 mod stalled;
 mod write;
 
@@ -22,18 +23,18 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_format::write::Error;
-use hotshard_map::Space;
 use hotshard_reader::{Held, SHALLOW};
 use hotshard_wire::ring::Ring;
 use rustc_hash::FxHashMap;
 
-use self::admission::{Admission, Class, Pass, Quota};
+use self::admission::{Admission, CLASSES, Class, Pass, Quota};
 use self::backlog::{Backlog, FIRST_SLICE, Pause};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
+use self::shortage::Shortage;
 use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
@@ -83,10 +84,11 @@ pub struct Origin {
     jobs: Ring<Running>,
     /// Those of them that have more than one key.
     batches: usize,
-    admissions: [Admission; 4],
+    admissions: [Admission; CLASSES],
     quota: Quota,
     shedding: Shedding,
     overload: Overload,
+    shortage: Shortage,
     /// As of the last round.
     is_saturated: bool,
     stalls: Stalls,
@@ -188,7 +190,8 @@ impl Origin {
                 );
             }
             None => {
-                if open && work.class().fills_logs() && !self.admissions[work.class()].held_back {
+                let class = work.class();
+                if open && class.fills_logs() && !self.shortage.explains_line(class, ctx.now) {
                     self.overload.note(ctx.now);
                 }
                 self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
@@ -227,22 +230,17 @@ impl Origin {
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
         let (mut any, mut started) = (false, 0);
         self.set_stalled_aside(ctx);
+        self.follow_shortage(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
-        let [others, stores, bulk, deep] = &mut self.admissions;
+        let [others, _, _, deep, _] = &mut self.admissions;
         self.shedding.watch(
             queueing,
             others.weight() + deep.weight() + self.with_reader.shallow + self.with_reader.deep,
             ctx.now,
         );
-        // Waiting here costs nothing, while a steward would have to keep trying each write.
         let is_congested = ctx.pool.is_congested(ctx.now);
         (others.held_back, deep.held_back) = (is_congested, is_congested);
         let shared = self.with_reader.shallow > 0 || others.is_busy_and_prompt(ctx.now);
-        let is_tight = ctx.map.globals.space == Space::Tight;
-        stores.held_back = is_tight;
-        // Shedding can last as long as a host is busy, so bulk writes yield only at their stewards,
-        // where their patience bounds the wait.
-        bulk.held_back = is_tight;
         self.is_saturated = ctx.is_saturated();
         // A steward works in bursts, and a round that meets one says nothing of whether it keeps up.
         let behind = !std::mem::take(&mut ctx.has_caught_up) && behind;
@@ -334,7 +332,7 @@ impl Origin {
         if self.overload.is_on(ctx.now)
             && running.work.class().fills_logs()
             && !running.pass.is_aside()
-            && ctx.now - running.arrived > Overload::SHORT_LINE
+            && self.shortage.wait_with_room(running.arrived, ctx.now) > Overload::SHORT_LINE
         {
             return self.written(ctx, request, Err(Error::TryAgain));
         }
@@ -437,6 +435,7 @@ impl Origin {
                 self.overload.note(ctx.now);
                 self.written(ctx, request, Err(Error::TryAgain));
             }
+            Message::NoRoom(_) => self.wait_for_room(ctx, request),
             Message::Page { whole, keys, slots, next, .. } => {
                 self.page(ctx, request, scan::Reply { whole, keys, slots: &slots, next });
             }
@@ -507,6 +506,7 @@ impl Origin {
 impl Work {
     fn class(&self) -> Class {
         match self {
+            Self::Write(writing) if writing.skips_line => Class::Repeats,
             Self::Write(writing) if writing.write.patience > 0 => Class::Bulk,
             Self::Write(writing) if writing.write.stores => Class::Stores,
             Self::Lookups(lookups) if lookups.depth() > SHALLOW => Class::Deep,

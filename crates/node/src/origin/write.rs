@@ -28,6 +28,8 @@ pub struct Writing {
     pub steward: Option<Incarnation>,
     /// See [`Deadline::in_doubt`](crate::Deadline::in_doubt).
     pub in_doubt: Moment,
+    /// It is sent although the pool is tight, since only its steward can tell whether it is a repeat.
+    pub skips_line: bool,
 }
 
 impl Writing {
@@ -94,7 +96,8 @@ impl Origin {
         // Deletes must not wait with the puts for the space that they would free.
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
         let weight = 4 + write.length() / 512;
-        let work = Work::Write(Writing { write, steward: None, in_doubt });
+        let skips_line = write.may_repeat && ctx.map.globals.space == Space::Tight;
+        let work = Work::Write(Writing { write, steward: None, in_doubt, skips_line });
         let open = open
             && (work.class() != Class::Stores
                 || self.shedding.takes_write(self.admissions[Class::Stores].weight()));
@@ -162,9 +165,8 @@ mod tests {
         }
     }
 
-    /// A known issue. A repeat needs no room, but only its steward can tell that it is one.
+    /// A repeat needs no room, but only its steward can tell that it is one.
     #[test]
-    #[should_panic(expected = "it waits with the puts in a Tight pool")]
     fn a_spend_that_may_be_a_repeat_starts_however_little_room_there_is() {
         for space in [Space::Crowded, Space::Full, Space::Tight] {
             let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());

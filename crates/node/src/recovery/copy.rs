@@ -72,6 +72,8 @@ impl Copying {
             }
             let slot = if old.is_empty() {
                 Slot::UNUSED
+            } else if old.is_buried() {
+                old
             } else if let Some(record) = batch.record(old, &ctx.checksums) {
                 builder.record(old.tag(), record, &ctx.checksums)
             } else {

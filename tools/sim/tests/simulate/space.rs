@@ -250,6 +250,23 @@ fn writes_go_on_after_caps_with_ids_are_deleted_together() {
     });
 }
 
+/// A server is away, so the pool has no room for tombstones. A steward dies as it logs the deletes.
+#[test]
+fn caps_with_ids_are_buried_and_stay_so_when_their_steward_dies() {
+    assert_reaches(&["burials"], 8, |seed| {
+        let mut plan = caps_with_ids(seed);
+        (plan.load.write_percent, plan.load.delete_percent) = (100, 70);
+        let rush = Fault::Rush { span: SECOND, gap: 300 * MICRO, batch: 1, write_percent: 100 };
+        let away = [(0, server(0), cut(Hosts::ALL, Way::Both, 4000))];
+        plan.scenes = vec![
+            at(500, Who::AnyNode, &away),
+            at(2500, Who::AnyNode, &[(0, Who::Subject, rush)]),
+            on(2600 + seed % 8 * 100, Cue::Write, &[(0, Who::Subject, crash(100))]),
+        ];
+        plan
+    });
+}
+
 #[test]
 fn a_late_server_whose_room_is_needed_stays_in_use() {
     let tally = assert_passes(4, |seed| {

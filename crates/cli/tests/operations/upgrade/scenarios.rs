@@ -227,13 +227,11 @@ pub fn a_pool_that_takes_no_more_keys_comes_through(release: Release) {
         it["evictions"] == NODES && it["nodes"] == NODES && problems.all(is_expected)
     });
     await_answers(&local);
-    stored.await_repeats(&mut local.redis(0));
-    stored.assert_keys(&local);
+    stored.assert_whole(&local);
     stored.delete(&mut local.redis(1), (0..1000).map(|nth| format!("key:{nth}").into()));
     renew_nodes(&mut local);
     await_answers(&local);
-    stored.await_repeats(&mut local.redis(0));
-    stored.assert_keys(&local);
+    stored.assert_whole(&local);
 
     stored.delete(&mut local.redis(0), taken.into_iter().map(|(key, _)| key));
     await_status(&local, "there is room again, and the upgrade is done", |it| {

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 use redis::{Commands, Connection, Pipeline, Value};
 
 use super::release::{NODES, Release};
-use crate::support::{Content, Local, eventually};
+use crate::support::{Content, Local};
 
 /// The first moment of 2100.
 const FAR_MILLIS: i64 = 4_102_444_800_000;
@@ -149,19 +149,6 @@ impl Stored {
         codes
     }
 
-    /// A known issue: repeats wait with the puts in a tight pool, so they are expected to get `TRYAGAIN` at times.
-    #[track_caller]
-    pub fn await_repeats(&self, redis: &mut Connection) {
-        eventually("each repeat is answered", || {
-            let codes = self.repeat(redis);
-            for code in &codes {
-                assert_eq!(code, "TRYAGAIN");
-                eprintln!("expected failure: a repeat is refused");
-            }
-            codes.is_empty()
-        });
-    }
-
     /// Each string and deleted key, with what a read must give.
     pub fn reads(&self) -> Vec<(Key, Option<Vec<u8>>)> {
         let present = self.strings.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
@@ -173,12 +160,6 @@ impl Stored {
     pub fn assert_whole(&self, local: &Local) {
         let codes = self.repeat(&mut local.redis(0));
         assert!(codes.is_empty(), "a repeat is refused: {codes:?}");
-        self.assert_keys(local);
-    }
-
-    /// The same, but for the ids.
-    #[track_caller]
-    pub fn assert_keys(&self, local: &Local) {
         for node in 0..NODES {
             self.assert_values(&mut local.redis(node));
         }

@@ -18,6 +18,8 @@ pub enum Change {
     Relocation,
     /// With the record to cache, if the key is hot and alone under its tag.
     Value(Option<OwnedRecord>),
+    /// The key goes, and its record stays as [its tombstone](Slot::buried).
+    Burial,
 }
 
 impl Change {
@@ -26,7 +28,7 @@ impl Change {
         match self {
             Self::Relocation => Stream::Moved,
             Self::Value(Some(_)) => Stream::Hot,
-            Self::Value(None) => Stream::New,
+            Self::Value(None) | Self::Burial => Stream::New,
         }
     }
 }
@@ -73,7 +75,11 @@ pub struct Changes {
 impl Changes {
     #[inline]
     pub fn keep(&mut self, change: Change) -> Effect {
-        let Change::Value(cached) = change else { return Effect::Relocation };
+        let cached = match change {
+            Change::Relocation => return Effect::Relocation,
+            Change::Value(cached) => cached,
+            Change::Burial => None,
+        };
         Effect::Value(cached.map(|record| {
             self.records.push(Some(record));
             self.records.len() as u32 - 1

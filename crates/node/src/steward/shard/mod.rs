@@ -47,6 +47,7 @@ use super::log::changes::Logged;
 use super::read::cache::Cache;
 use super::upkeep::census::Census;
 use super::upkeep::clean::Cleaning;
+use super::upkeep::slack::Slack;
 use super::write::ids::Histories;
 use crate::context::Context;
 
@@ -77,6 +78,7 @@ pub struct ShardState {
     unpublished: Unpublished,
     pub histories: Histories,
     pub census: Census,
+    pub slack: Slack,
     /// The birth of the tables that `index` mirrors.
     born: MapVersion,
     loading: Loading,
@@ -153,6 +155,7 @@ impl ShardState {
             cache: Cache::default(),
             histories: Histories::default(),
             census: Census::default(),
+            slack: Slack::default(),
             cleaning: Cleaning::default(),
             witnesses: Witnesses::default(),
             latest: Latest::default(),
@@ -283,6 +286,7 @@ impl ShardState {
         let is_only = self.unpublished.stamps.insert(tag, (stamp, batch));
         assert!(is_only, "a fingerprint has one change in the log at a time");
         self.index.pin(position, batch);
+        self.slack.forget(tag);
         self.needs_all_buckets = old.proof().is_none() || old.is_expiring();
         self.unpublished.needed = self.unpublished.needed.max(batch.next());
         if old.is_empty() {

@@ -141,6 +141,7 @@ impl Unclaimed {
     /// An update from before a change of size has another position, so that says nothing.
     fn may_be_awaited(&self, ctx: &Context, batch: &Checked, slot: Slot) -> bool {
         self.is_near(slot)
+            && slot.brings_record()
             && batch.record(slot, &ctx.checksums).is_none_or(|it| !self.keys.contains(&name_of(it)))
     }
 

@@ -420,6 +420,7 @@ impl Cleaner {
         shards.for_each(|shard| {
             if shard.census.is_whole && !std::mem::replace(&mut shard.cleaning.is_surveyed, true) {
                 counted.push((shard.id, shard.census.live));
+                shard.slack.add_to(&mut self.surveyor.slack);
             }
         });
         self.surveyor.begin(counted);

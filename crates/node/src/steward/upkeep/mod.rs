@@ -10,5 +10,6 @@ pub mod passed;
 pub mod reap;
 mod refused;
 mod share;
+pub mod slack;
 mod survey;
 pub mod timers;

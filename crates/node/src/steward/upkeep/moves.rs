@@ -215,6 +215,7 @@ fn judge(
             && !it.has_expired(ctx.wall)
     };
     let is_usual = record.is_some_and(is_plain)
+        && !slot.is_buried()
         && !shard.is_changing(item.of.tag())
         && shard.takes_writes(ctx)
         && !writes.outlook.at(ctx).has_late_table(ctx, shard.id)

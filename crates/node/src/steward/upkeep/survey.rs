@@ -5,6 +5,7 @@
 
 use hotshard_format::ids::{MapVersion, SegmentId, ShardId};
 use hotshard_map::Survey;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::pace::Pace;
@@ -17,6 +18,8 @@ pub struct Surveyor {
     told: Vec<u32>,
     /// The shards that the present one covers, and its next segment. They go with its last part.
     present: Option<(Vec<(ShardId, u64)>, SegmentId)>,
+    /// The [slack](super::slack) in each segment, which does not count as live.
+    pub slack: FxHashMap<SegmentId, u32>,
     pace: Pace,
 }
 
@@ -44,6 +47,7 @@ impl Surveyor {
                     self.pace.spend(ctx.now, of_all as u64, Survey::RATE);
                     break;
                 }
+                let sum = sum.saturating_sub(self.slack.get(&id).copied().unwrap_or(0));
                 if sum > *told {
                     survey.live.push((id, sum - std::mem::replace(told, sum)));
                 }

@@ -47,7 +47,11 @@ impl Logger<'_> {
         let stream = change.stream();
         let (of, lead) = (Fingerprint::new(shard.id, tag), log.lead());
         let (batch, OpenBatch { builder, changes }) = log.open_batch(stream, dates);
-        let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));
+        let (new, written) = match record {
+            Some(_) if matches!(change, Change::Burial) => (old.buried(), None),
+            Some(it) => (builder.record(tag, it, &ctx.checksums), record),
+            None => (Slot::UNUSED, None),
+        };
         claim_next(builder.buffer(), new.size() as usize);
         let new = match shard.index.shape().is_former {
             true => new.after(old),
@@ -70,6 +74,10 @@ impl Logger<'_> {
         shard.note_logged((tag, dates.stamp), (position, old), batch);
 
         ctx.counters.records += 1;
+        if new.is_buried() {
+            ctx.counters.burials += 1;
+            shard.slack.note(ctx, new, record.map(|it| it.length()));
+        }
         let room = |slot: Slot| match slot.is_empty() {
             true => 0,
             false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
@@ -90,7 +98,7 @@ impl Logger<'_> {
             timers.written.1 += u64::from(new.size());
         }
         if answered > 0 || record.is_some() {
-            let bytes = record.map_or(0, |it| it.length()) + USUAL_UPDATE + USUAL_REPLY * answered;
+            let bytes = written.map_or(0, |it| it.length()) + USUAL_UPDATE + USUAL_REPLY * answered;
             ctx.counters.stored_bytes += bytes as u64;
             log.count_written(stream, bytes);
         }

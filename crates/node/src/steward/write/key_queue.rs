@@ -203,7 +203,8 @@ impl KeyQueue {
 
     /// The time of an earlier look at which the nth request was here already, or else the present.
     pub fn first_look(&mut self, nth: usize, ctx: &Context) -> NotAhead {
-        let has_seen = |at: Moment| self.writes.iter().any(|it| it.is_read() && it.came < at);
+        let has_seen =
+            |at: Moment| self.writes.iter().any(|it| it.may_log_nothing() && it.came < at);
         self.looked.take_if(|look| !has_seen(look.0));
         let (at, wall) = **self.looked.get_or_insert_with(|| Box::new((ctx.now, ctx.wall)));
         if self.writes[nth].came < at { wall } else { ctx.wall }

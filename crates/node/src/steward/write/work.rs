@@ -59,6 +59,12 @@ impl Queued {
             |step: &Write| matches!(step, Write::Delete { .. } | Write::DeleteIfEquals(_));
         !self.write.stores() && !self.write.steps().iter().any(deletes)
     }
+
+    /// Whether it is a read, or may be a repeat.
+    #[inline]
+    pub fn may_log_nothing(&self) -> bool {
+        self.is_read() || self.write.may_repeat()
+    }
 }
 
 /// What has just been read for a key queue, and is still in the frame that brought it.

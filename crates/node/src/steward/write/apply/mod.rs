@@ -173,6 +173,11 @@ impl<'a> State<'a> {
         self.value.as_ref().map_or(0, Value::len)
     }
 
+    /// Whether the key is absent, and needs a record all the same.
+    pub fn is_tombstone(&self) -> bool {
+        self.value.is_none() && self.record(&[]).is_some()
+    }
+
     /// A copy to go back to, or to try writes on.
     fn draft(&mut self) -> Self {
         let each = if let Some(Value::Table(_)) = self.value { TABLE_WORK } else { 1 };

@@ -28,6 +28,8 @@ pub enum Passage {
     Apply,
     /// Until a chunk has been read or written.
     Wait,
+    /// It is no repeat, and the pool has yet to make room for it.
+    LacksRoom,
     Refuse(Error),
 }
 
@@ -131,6 +133,7 @@ impl<'a> Gate<'a> {
             None if listed + count <= most && !is_rationed(ctx) => return Passage::Apply,
             None if listed + count <= most => Passage::Apply,
             None if ctx.map.globals.space == Space::Full => Passage::Refuse(Error::OutOfMemory),
+            None if ctx.map.globals.space == Space::Tight => Passage::LacksRoom,
             None => Passage::Wait,
         };
         // A repeat needs neither room nor any other chunk.

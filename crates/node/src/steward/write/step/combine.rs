@@ -32,6 +32,8 @@ struct Group<'a> {
     has_place: bool,
     /// The pool has the room for a tombstone.
     may_leave_record: bool,
+    /// The key's record, which may stand in for one.
+    own: Option<Record<'a>>,
     /// The key's record may be one whose replicas are both gone.
     lost: bool,
     /// Nothing shows whether such a record's slot is the key's, so not even a put has a slot to go to.
@@ -105,9 +107,12 @@ impl WriteStep<'_> {
         state.take_notes(self.ctx, &key);
         let (old, expired) = (place.map_or(Slot::UNUSED, |it| it.1), state.expire(self.ctx.wall));
         let may_leave_record = self.has_claim(old, 0, Cause::Request);
+        let own_record = own.and_then(|(.., record)| record);
         if expired && !may_leave_record && state.record(&key).is_some() {
             let is_delete = matches!(self.queue.writes()[0].write, Write::Delete { .. });
-            if !is_delete || !state.ids.as_bytes().is_empty() {
+            let buries = (is_delete || state.is_tombstone())
+                && own_record.is_some_and(|it| self.may_bury(it, &state));
+            if !(buries || is_delete && state.ids.as_bytes().is_empty()) {
                 return self.read_unlogged(all);
             }
         }
@@ -127,8 +132,16 @@ impl WriteStep<'_> {
         let (gate, changed) =
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed && has_place;
-        let mut group =
-            Group { key: &key, state, gate, may_leave_record, has_place, lost, lacks_slot };
+        let mut group = Group {
+            key: &key,
+            state,
+            gate,
+            may_leave_record,
+            own: own_record,
+            has_place,
+            lost,
+            lacks_slot,
+        };
         let queued = self.queue.writes().len();
         let (replies, dates) = self.apply_queued(&mut group);
         let Group { mut state, gate, .. } = group;
@@ -152,7 +165,7 @@ impl WriteStep<'_> {
             || self.sketch.sees(self.id.of);
         let is_alone = slots == usize::from(own.is_some());
         let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
-        if let Some(at) = own.and_then(|(.., record)| End::of(record?)).filter(|_| is_alone) {
+        if let Some(at) = own_record.and_then(End::of).filter(|_| is_alone) {
             self.timers.cancel(at, self.id.of);
         }
         let (counters, added) = (&mut self.ctx.counters, state.ids.added as u64);
@@ -165,7 +178,8 @@ impl WriteStep<'_> {
             let size = record.map_or(0, |record| record.length() as u32);
             self.timers.set(at, self.id.of, size, self.ctx.config.memory_budget);
         }
-        let change = Change::Value(cached.map(Into::into));
+        let buries = !may_leave_record && self.buries(own_record, &state);
+        let change = if buries { Change::Burial } else { Change::Value(cached.map(Into::into)) };
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
         self.log(position, old, record, change, (replies, dates));
         Ok(())
@@ -203,10 +217,6 @@ impl WriteStep<'_> {
         let has_ids =
             !(group.state.ids.as_bytes().is_empty() || group.state.ids.chunks().are_lost());
         let may_repeat = |step: &Write| has_ids && (step.id().is_some() || !step.stores());
-        let may_begin = |next: &&Queued| {
-            &next.key[..] == key
-                && (!waits(&next.write) || next.write.steps().iter().all(may_repeat))
-        };
         // The first write pays for reading the value, which those after it share. So they have a
         // budget of their own, or else a value that takes a whole turn would take one for each write.
         let (mut share, queued) = (self.ctx.turn.fresh(), self.queue.writes().len());
@@ -214,16 +224,26 @@ impl WriteStep<'_> {
             && group.state.notes.as_ref().is_none_or(|notes| notes.length() < self.most_replies())
             && !share.is_spent()
             && !(self.ctx.turn.is_overrun() && self.queue.writes().len() < queued)
-            && let Some(next) = self.queue.writes().front().filter(may_begin)
+            && let Some(next) = self.queue.writes().front().filter(|it| &it.key[..] == key)
         {
-            let passage = group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids);
+            let passage = match waits(&next.write) && !next.write.steps().iter().all(may_repeat) {
+                true => Passage::LacksRoom,
+                false => group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids),
+            };
             if let Passage::Wait = passage {
                 let later = self.queue.writes().iter().filter(|queued| &queued.key[..] == key);
                 group.gate.look_ahead(self.ctx, later.map(|queued| &queued.write), self.ids);
                 break;
             }
-            if waits(&next.write) && group.state.would_store(&next.write) {
-                break;
+            if matches!(passage, Passage::LacksRoom)
+                || waits(&next.write) && group.state.would_store(&next.write)
+            {
+                if space != Space::Tight || !next.write.stores() {
+                    break;
+                }
+                let queued = self.queue.pop_write().expect("it was there a moment ago");
+                queued.asker.hand_back(self.ctx);
+                continue;
             }
             let is_first = self.queue.writes().len() == queued;
             let queued = self.queue.pop_write().expect("it was there a moment ago");
@@ -306,12 +326,19 @@ impl WriteStep<'_> {
     ) -> Result<Outcome, Error> {
         let before = group.state.clone();
         let result = self.apply(group, write);
-        let needs_no_room = before.changed || group.state.record(group.key).is_none();
+        let needs_no_room = before.changed
+            || group.state.record(group.key).is_none()
+            || self.buries(group.own, &group.state);
         if !group.state.changed || group.has_place && needs_no_room {
             return result;
         }
         group.state = before;
         Err(Error::TryAgain)
+    }
+
+    /// Whether the key is gone, and its `own` record can be its tombstone.
+    fn buries(&self, own: Option<Record<'_>>, state: &State<'_>) -> bool {
+        state.is_tombstone() && own.is_some_and(|record| self.may_bury(record, state))
     }
 
     fn count(&mut self, state: &State<'_>, requests: usize) {

@@ -137,7 +137,8 @@ impl WriteStep<'_> {
         let cached = self.shard.cache.get(self.id.of.tag()).map(|cached| cached.record.clone());
         let known = found.iter().map(|&(position, slot)| {
             let record = readings.record(slot).or(slot.is_lost().then_some(None));
-            (position, slot, record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get)))
+            let record = record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get));
+            (position, slot, record.map(|it| if slot.is_buried() { it.buried() } else { it }))
         });
         let result = match task {
             _ if reads_only => self.read_unlogged(known),

@@ -2,14 +2,17 @@
 //!
 //! Freeing room needs room: a live record is logged again before its victim goes, and a slot is emptied by an
 //! entry in the log. Both give back more than they take. A tombstone, or what is left of a hash, may not. So
-//! those stop once room is [scarce](hotshard_map::Globals::scarce), and the record stays as it is, ids and all.
+//! those stop once room is [scarce](hotshard_map::Globals::scarce). A key with ids is then [buried](Slot::buried),
+//! and a record that would shrink stays as it is, with its [slack](crate::steward::upkeep::slack).
 
+use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::write::Write;
-use hotshard_map::Space;
+use hotshard_map::Rules;
 
 use super::{WriteStep, longest_entry};
 use crate::steward::write::apply::{State, Terms};
+use crate::steward::write::ids::Recent;
 
 /// Why a slot is to change.
 #[derive(Clone, Copy)]
@@ -55,10 +58,20 @@ impl WriteStep<'_> {
         let is_allowed = match cause {
             _ if globals.scarce => false,
             Cause::Request => true,
-            // Puts that wait for the cleaner should not wait for records that free next to nothing too.
-            Cause::Upkeep => globals.space != Space::Tight || 2 * length <= old.size() as usize,
+            // A record that frees next to nothing would use up the reserve, and leave garbage too thin to clean.
+            Cause::Upkeep => globals.space.has_room() || 2 * length <= old.size() as usize,
         };
         is_allowed || self.is_in_victim(old)
+    }
+
+    /// Whether this record has all that its key's tombstone needs, once the value in `state` has gone.
+    pub(super) fn may_bury(&self, record: Record<'_>, state: &State<'_>) -> bool {
+        record.role == Role::Value
+            && record.loss.is_none()
+            && state.known.is_none()
+            && !self.shard.index.shape().is_former
+            && !self.ctx.map.before(Rules::V0_5)
+            && Recent::of(self.ctx, record).as_bytes() == state.ids.as_bytes()
     }
 
     pub(super) fn is_in_victim(&self, slot: Slot) -> bool {

@@ -1,4 +1,4 @@
-//! The reads that pass through a key queue, while the pool gives the log no room.
+//! The reads and repeats that pass through a key queue, while the pool gives the log no room.
 //!
 //! A key is called expired only once no node can read it any more. Without a delete, that is so when the
 //! map says that its time has passed for all.
@@ -7,7 +7,7 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
 use hotshard_format::time::NotAhead;
 use hotshard_format::write::Error;
-use hotshard_map::Proposal;
+use hotshard_map::{Proposal, Space};
 
 use super::{Known, Pause, WriteStep, terms};
 use crate::channel::pool::Unreadable;
@@ -18,7 +18,7 @@ impl WriteStep<'_> {
     /// A read passes the writes before it. None of those has been answered, and an origin that needs
     /// an order waits for that.
     fn next_read(&self, from: usize) -> Option<usize> {
-        (from..self.queue.writes().len()).find(|&nth| self.queue.writes()[nth].is_read())
+        (from..self.queue.writes().len()).find(|&nth| self.queue.writes()[nth].may_log_nothing())
     }
 
     pub(super) fn has_unlogged_read(&self) -> bool {
@@ -44,6 +44,19 @@ impl WriteStep<'_> {
             let own = records.clone().flatten().find(is_own);
             let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
             let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
+            let write = &self.queue.writes()[nth].write;
+            if state.would_store(write) {
+                // Its ids may lie in chunks, or in a record that cannot be read.
+                let is_new = state.ids.chunks().numbers().is_empty()
+                    && records.clone().all(|record| record.is_some());
+                if is_new && self.ctx.map.globals.space == Space::Tight {
+                    let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
+                    queued.asker.hand_back(self.ctx);
+                } else {
+                    from = nth + 1;
+                }
+                continue;
+            }
             // Fields may expire faster than the map can follow, so a read keeps the time of its first look.
             let settled = wall.0.min(passed);
             let then = NotAhead(self.queue.first_look(nth, self.ctx).0.max(settled));
@@ -62,12 +75,11 @@ impl WriteStep<'_> {
             }
             let terms = Terms { wall: then, ..terms(self.ctx, &queued.key, Until::NEVER) };
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
+            state.changed = false;
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };
-            assert!(
-                !result.as_ref().is_ok_and(|it| it.applied),
-                "what is not logged changes nothing"
-            );
+            assert!(!state.changed, "what is not logged changes nothing");
+            self.ctx.counters.ids_repeated += state.ids.repeats as u64;
             self.ctx.turn.pay(state.work + large_bytes(&result));
             queued.asker.reply(self.ctx, result);
         }

@@ -93,6 +93,9 @@ impl WriteStep<'_> {
                 for at in end.into_iter().chain(record.and_then(|it| self.end_of_ids(it))) {
                     self.timers.set(at, self.id.of, slot.size(), self.ctx.config.memory_budget);
                 }
+                if let Some(tombstone) = record.filter(|_| slot.is_buried()) {
+                    self.shard.slack.note(self.ctx, slot, Some(tombstone.length()));
+                }
                 continue;
             }
             let Some(record) = record else {
@@ -110,8 +113,14 @@ impl WriteStep<'_> {
             state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
             let length = state.record(record.key).map(|left| left.length());
-            if !self.may_change(slot, length, Cause::Upkeep) {
-                self.shard.lacks_timers = true;
+            let may_change = self.may_change(slot, length, Cause::Upkeep);
+            // A burial gives nothing back, so no expiry has the last of the reserve for it.
+            let buries = !may_change
+                && state.is_tombstone()
+                && self.may_bury(record, &state)
+                && self.may_change(slot, Some(0), Cause::Upkeep);
+            if !may_change && !buries {
+                self.leave_for_cleaner(slot, state.record(record.key));
                 continue;
             }
             let noted = state.noted(self.ctx, record.key);
@@ -124,8 +133,11 @@ impl WriteStep<'_> {
                 (_, false) => (left, &mut counters.relocations),
             };
             *count += 1;
-            let change =
-                if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
+            let change = match expired || left.is_none() {
+                _ if buries => Change::Burial,
+                true => Change::Value(None),
+                false => Change::Relocation,
+            };
             noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
             self.log(position, slot, left, change, unasked());
             self.queue.upkeep_has_logged();
@@ -136,6 +148,15 @@ impl WriteStep<'_> {
         }
         self.queue.end_upkeep(self.shard);
         Ok(())
+    }
+
+    /// Leaves a record as it is, although only `left` of it is needed, until it is moved or there is room.
+    fn leave_for_cleaner(&mut self, slot: Slot, left: Option<Record<'_>>) {
+        self.shard.lacks_timers = true;
+        self.shard.slack.note(self.ctx, slot, left.map(|it| it.length()));
+        if let Some(at) = left.and_then(End::of).filter(|at| !at.left(self.ctx).is_zero()) {
+            self.timers.set(at, self.id.of, slot.size(), self.ctx.config.memory_budget);
+        }
     }
 
     /// The most that the first chore adds to the log, or `None` if it has ended without a step.
