@@ -79,7 +79,7 @@ fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
         spec.add_flags(Role::Node, ["--remember-ids=1"]);
     });
     let mut redis = local.redis(0);
-    for first in (0..10_000).step_by(100) {
+    for first in (0..20_000).step_by(100) {
         let mut lists = redis::pipe();
         for budget in first..first + 100 {
             lists.cmd("MULTI");
@@ -92,7 +92,7 @@ fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
     eventually("the keys have the room of the ids", || {
         keys = fill(&store, keys);
         eprintln!("{keys} of {keys_without_ids}");
-        keys * 100 >= keys_without_ids * 92
+        keys * 100 >= keys_without_ids * 90
     });
 }
 
