@@ -68,7 +68,7 @@ The runs had no bound of twice the reserve, which this rate does not reach. With
 - The p99 of the first 2 s is 15 to 22 ms, against a limit of 10. Cleaning then moves about a million records a second, which is five times its usual rate.
 - Lookups that are referred to the dead steward wait for its recovery.
 - The planner can still move shards in the 0.3 s before the server is marked down. It moved 22 in one run.
-- If the pool does stay `Tight` for long, the line that this leaves passes for an overload. The puts that waited are then refused just as room comes. `puts_that_waited_for_room_go_on_when_it_comes` shows it.
+- If the pool does stay `Tight` for long, the line that this leaves passes for an overload. The puts that waited are then refused just as room comes. That has [since been fixed](../space/shortage-taken-for-overload.md).
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [node-away-fills-pool](node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. Partly replaced by [departed-nodes-keep-room](departed-nodes-keep-room.md). |
 | [racks-fill-after-a-death](racks-fill-after-a-death.md) | 2027-01-09 | With racks, a dead server left a pool full that had room. |
 | [repair-starves-behind-puts](repair-starves-behind-puts.md) | 2027-01-09 | Repair starved while puts outran the cleaner. |
-| [repeats-wait-for-room](repeats-wait-for-room.md) | 2027-01-09 | A repeat is refused in a pool that is short of room. Still open. |
+| [repeats-wait-for-room](repeats-wait-for-room.md) | 2027-01-09 | A repeat is refused in a pool that is short of room. |
 | [restore-does-not-fit](restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
 | [room-after-loss](room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [room-comes-back-late](room-comes-back-late.md) | 2027-01-09 | A pool with room refused new keys. |
@@ -26,4 +26,6 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [tables-took-the-reserve](tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
 | [tables-without-a-place](tables-without-a-place.md) | 2027-01-09 | A cluster never formed and did not say why. |
 | [tombstones-take-the-reserve](tombstones-take-the-reserve.md) | 2027-01-09 | Tombstones took the last room, and all writes stopped. |
-| [expired-fields-keep-a-pool-full](expired-fields-keep-a-pool-full.md) | 2027-01-09 | Open: after a server is lost, expired fields can keep the pool full. |
+| [expired-fields-keep-a-pool-full](expired-fields-keep-a-pool-full.md) | 2027-01-09 | After a server was lost, expired fields kept the pool full. |
+| [deletes-wait-for-ids](deletes-wait-for-ids.md) | 2027-01-10 | A full pool refused to delete keys whose ids were remembered. |
+| [shortage-taken-for-overload](shortage-taken-for-overload.md) | 2027-01-10 | Puts that had waited for room were refused when it came. |

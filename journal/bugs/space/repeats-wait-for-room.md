@@ -2,7 +2,7 @@
 
 Date: 2027-01-09
 
-**Found by** CI. It is **still open**.
+**Found by** CI.
 
 **How it showed.** `a_pool_that_takes_no_more_keys_comes_through` failed with "a repeat is refused", once on an idle machine. Its first repeats after the upgrade got `TRYAGAIN`.
 
@@ -21,10 +21,12 @@ Both stay, at the cost that conversions can wait for cleaning. But these repeats
 
 **A wrong guess.** We next suspected that the steward's log had no credit. Its stalls were short, and as common in the runs that passed.
 
-**Not tried.** Origins could let writes with ids through. Every new spend would then wait at its steward, where a failure leaves it in doubt, and take the cleaner's time.
-A cure needs a request that only asks whether an id is known, which a steward answers without its log.
+**Fix (2027-01-10).** In a tight pool a write with ids has a line of its own, and goes to its steward once. The steward answers a repeat, if need be without its log, and hands any other write back with the new message `NoRoom`.
+That write then waits at its origin, so it is not in doubt and holds up no later request for its key.
 
-**Tests.** `a_spend_that_may_be_a_repeat_starts_however_little_room_there_is` shows the cause in every run, and is expected to fail.
+**A mistake on the way.** Without its log, the steward at first looked only for a write's last id. A spend from several fields has one for each, and the earlier ones may lie in a chunk, so its repeat got the error for a reused id.
+The simulator's `campaigns::random_plans_pass` found that before the change was published.
 
-The upgrade test now expects `TRYAGAIN` at times in its two rounds of repeats in the full pool. The second follows a restart of all nodes, and was refused in 1 of 10 starved runs, which we did not trace.
-Any other error fails the test, all repeats must be answered in the end, and none may be refused once there is room. It also compares the answered repeats of a pipeline that is partly refused, which it did not before.
+**Cost.** Each new spend in a tight pool costs its steward one more read. While a steward's log has no segment at all, a repeat whose id lies in a chunk still waits.
+
+**Tests.** `a_tight_pool_answers_repeats_and_applies_no_new_spend` is on real processes. `a_spend_that_may_be_a_repeat_starts_however_little_room_there_is` failed in every run before. The upgrade test allows no refused repeat again. Five runs at once on four cores passed 10 times in 10.

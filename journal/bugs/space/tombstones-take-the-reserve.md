@@ -14,4 +14,4 @@ Date: 2027-01-09
 
 **Cost.** While room is scarce, a delete of a key with live ids gets `TRYAGAIN` until cleaning has made room or the ids are forgotten. In the original case the longest such wait was 7.7 s. A first attempt, in 432616c0, let repair take the room for tombstones, and the wait was over 10 s.
 
-**Left.** A pool with no garbage has no room for a tombstone. To delete at once there, a slot would have to hide its old record in place, which needs a new kind of log entry.
+**Left.** A pool with no garbage has no room for a tombstone. [A later fix](deletes-wait-for-ids.md) deletes there at once.

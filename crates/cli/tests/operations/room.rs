@@ -164,3 +164,21 @@ fn a_hash_whose_fields_keep_expiring_answers_with_one_server_or_two() {
     eventually("one server is left", || local.json("status")["memory_servers"] == 1);
     assert!((0..8).any(|_| redis.hget("campaign", "total") == Ok(7)));
 }
+
+/// One server can take no append, so the pool stays tight.
+#[test]
+fn a_tight_pool_answers_repeats_and_applies_no_new_spend() {
+    let mut local = Local::with(|spec| spec.memory_servers = 2);
+    let store = local.embed();
+    let spend = |id: &str| store.spend_once("budget", 10, id).wait();
+    settled(|| store.put("budget", "100").wait()).unwrap();
+    let first = settled(|| spend("first")).unwrap();
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("one server is left", || {
+        let status = local.json("status");
+        status["memory_servers"] == 1 && status["space"] == "Tight"
+    });
+    assert_eq!(settled(|| spend("first")), Ok(first));
+    assert!(matches!(spend("second"), Err(Error::TryAgain | Error::Unknown)));
+    assert_eq!(settled(|| store.get("budget").wait()).unwrap().as_deref(), Some(&b"90"[..]));
+}

@@ -6,7 +6,7 @@
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
 use hotshard_format::time::NotAhead;
-use hotshard_format::write::Error;
+use hotshard_format::write::{Error, Write};
 use hotshard_map::{Proposal, Space};
 
 use super::{Known, Pause, WriteStep, terms};
@@ -45,10 +45,13 @@ impl WriteStep<'_> {
             let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
             let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
             let write = &self.queue.writes()[nth].write;
-            if state.would_store(write) {
-                // Its ids may lie in chunks, or in a record that cannot be read.
-                let is_new = state.ids.chunks().numbers().is_empty()
-                    && records.clone().all(|record| record.is_some());
+            let has_chunks = !state.ids.chunks().numbers().is_empty();
+            let mut sought = write.steps().iter().flat_map(Write::sought_ids);
+            if state.would_store(write)
+                || has_chunks && sought.any(|id| state.ids.find(id).is_none())
+            {
+                // Any of its ids may lie in a chunk, or in a record that cannot be read.
+                let is_new = !has_chunks && records.clone().all(|record| record.is_some());
                 if is_new && self.ctx.map.globals.space == Space::Tight {
                     let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
                     queued.asker.hand_back(self.ctx);
