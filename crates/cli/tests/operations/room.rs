@@ -78,20 +78,19 @@ fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
         (spec.memory, spec.segment_bytes, spec.nodes) = (MEMORY, 4 << 20, 3);
         spec.add_flags(Role::Node, ["--remember-ids=1"]);
     });
-    let mut redis = local.redis(0);
-    for first in (0..20_000).step_by(100) {
-        let mut lists = redis::pipe();
-        for budget in first..first + 100 {
-            lists.cmd("MULTI");
-            (0..60).for_each(|id| _ = lists.cmd("HS.INCRBY").arg((budget, 1, id)));
-            lists.cmd("EXEC");
+    // A spend leaves an id for each field that it names, even if it is refused.
+    let (mut redis, amounts) = (local.redis(0), Vec::from_iter((0..60).map(|field| (field, 1))));
+    for first in (0..20_000).step_by(200) {
+        let mut spends = redis::pipe();
+        for budget in first..first + 200 {
+            spends.hset(budget, 0, 1).cmd("HS.HSPEND").arg((budget, "auction", &amounts));
         }
-        eventually("the ids are taken", || lists.exec(&mut redis).is_ok());
+        eventually("the ids are taken", || spends.exec(&mut redis).is_ok());
     }
-    let (store, mut keys) = (local.embed(), 0);
+    let store = local.embed();
+    let mut keys = fill(&store, 0);
     eventually("the keys have the room of the ids", || {
         keys = fill(&store, keys);
-        eprintln!("{keys} of {keys_without_ids}");
         keys * 100 >= keys_without_ids * 90
     });
 }
