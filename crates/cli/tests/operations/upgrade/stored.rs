@@ -160,6 +160,12 @@ impl Stored {
     pub fn assert_whole(&self, local: &Local) {
         let codes = self.repeat(&mut local.redis(0));
         assert!(codes.is_empty(), "a repeat is refused: {codes:?}");
+        self.assert_keys(local);
+    }
+
+    /// The same, but for the ids.
+    #[track_caller]
+    pub fn assert_keys(&self, local: &Local) {
         for node in 0..NODES {
             self.assert_values(&mut local.redis(node));
         }
