@@ -70,6 +70,31 @@ fn the_ids_of_spends_never_fill_a_crowded_pool() {
     eventually("spends go on", || batches.next().unwrap().0);
 }
 
+/// The ids come while the pool is ample, and nothing writes their keys again.
+#[test]
+fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
+    let keys_without_ids = crowded(|_| {}).2;
+    let local = Local::with(|spec| {
+        (spec.memory, spec.segment_bytes, spec.nodes) = (MEMORY, 4 << 20, 3);
+        spec.add_flags(Role::Node, ["--remember-ids=1"]);
+    });
+    // A spend leaves an id for each field that it names, even if it is refused.
+    let (mut redis, amounts) = (local.redis(0), Vec::from_iter((0..60).map(|field| (field, 1))));
+    for first in (0..20_000).step_by(200) {
+        let mut spends = redis::pipe();
+        for budget in first..first + 200 {
+            spends.hset(budget, 0, 1).cmd("HS.HSPEND").arg((budget, "auction", &amounts));
+        }
+        eventually("the ids are taken", || spends.exec(&mut redis).is_ok());
+    }
+    let store = local.embed();
+    let mut keys = fill(&store, 0);
+    eventually("the keys have the room of the ids", || {
+        keys = fill(&store, keys);
+        keys * 100 >= keys_without_ids * 90
+    });
+}
+
 #[test]
 fn a_load_gets_none_of_the_room_of_nodes_that_are_away() {
     let (mut local, store, keys) = crowded(|_| {});
@@ -137,4 +162,22 @@ fn a_hash_whose_fields_keep_expiring_answers_with_one_server_or_two() {
     local.cluster.kill(Role::MemoryServer, 0).unwrap();
     eventually("one server is left", || local.json("status")["memory_servers"] == 1);
     assert!((0..8).any(|_| redis.hget("campaign", "total") == Ok(7)));
+}
+
+/// One server can take no append, so the pool stays tight.
+#[test]
+fn a_tight_pool_answers_repeats_and_applies_no_new_spend() {
+    let mut local = Local::with(|spec| spec.memory_servers = 2);
+    let store = local.embed();
+    let spend = |id: &str| store.spend_once("budget", 10, id).wait();
+    settled(|| store.put("budget", "100").wait()).unwrap();
+    let first = settled(|| spend("first")).unwrap();
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("one server is left", || {
+        let status = local.json("status");
+        status["memory_servers"] == 1 && status["space"] == "Tight"
+    });
+    assert_eq!(settled(|| spend("first")), Ok(first));
+    assert!(matches!(spend("second"), Err(Error::TryAgain | Error::Unknown)));
+    assert_eq!(settled(|| store.get("budget").wait()).unwrap().as_deref(), Some(&b"90"[..]));
 }

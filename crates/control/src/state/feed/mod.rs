@@ -6,7 +6,7 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, SegmentState, Space, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space, Topic,
 };
 
 use super::State;
@@ -48,6 +48,11 @@ impl State {
                     self.change(Change::Feed(FeedChange::Ledger(id, Some(row.clone()))));
                 }
             }
+            FeedProposal::IdsSpan(span) => {
+                if span > self.map.feed.ids_span {
+                    self.change(Change::Feed(FeedChange::IdsSpan(span)));
+                }
+            }
             FeedProposal::Settle(version) => {
                 if self.map.globals.awaited < version {
                     self.barrier();
@@ -73,6 +78,15 @@ impl State {
                 }
                 topics.into_iter().for_each(|topic| self.release_item(id, topic));
             }
+        }
+    }
+
+    /// Release 0.4.0 did not say how old its pages were, so a ledger that loses any of them counts as behind.
+    pub(super) fn age_older_pages(&mut self) {
+        let all = Progress { pages: u64::MAX, version: self.map.version, ..Progress::default() };
+        let segments = self.map.feed.items.keys().filter(|topic| topic.segment.is_some());
+        for topic in Vec::from_iter(segments.copied()) {
+            self.change(Change::Feed(FeedChange::Aged(topic, all)));
         }
     }
 
@@ -116,13 +130,17 @@ impl State {
         }
     }
 
-    fn draw_border(&mut self, writer: Incarnation, border: Border) {
-        self.list(Topic { version: self.next_version(), writer, segment: None }, Some(border));
+    fn draw_border(&mut self, writer: Incarnation, border: Border, shards: Vec<ShardId>) {
+        let topic = Topic { version: self.next_version(), writer, segment: None };
+        self.list(topic, Some(border));
+        if self.map.feed.items.contains_key(&topic) && !self.map.before(Rules::V0_5) {
+            self.change(Change::Feed(FeedChange::Passed(topic, shards)));
+        }
     }
 
     pub(super) fn note_move(&mut self, giver: Incarnation, shard: ShardId, fed: Progress) {
         if fed.pages > 0 && self.map.shards[shard.index()].placement.steward != giver {
-            self.draw_border(giver, Border::Move(fed));
+            self.draw_border(giver, Border::Move(fed), vec![shard]);
         }
     }
 
@@ -137,7 +155,8 @@ impl State {
         for topic in Vec::from_iter(footed.filter(|topic| self.is_open(*topic))) {
             self.list(topic, None);
         }
-        self.draw_border(writer, border);
+        let own = self.map.all_shards().filter(|(_, row)| row.placement.steward == writer);
+        self.draw_border(writer, border, own.map(|(id, _)| id).collect());
     }
 
     fn release_item(&mut self, reader: LedgerId, topic: Topic) {
@@ -225,6 +244,18 @@ impl State {
 mod tests {
     use super::*;
     use crate::state::tests::with_servers;
+
+    #[test]
+    fn the_pages_of_release_0_4_count_as_aged() {
+        let mut state = with_servers(3);
+        state.map.globals.rules = Rules::V0_4;
+        state.follow(Incarnation(1), LedgerId(1), LedgerId(0), Vec::new());
+        let segment = Some(SegmentId(1));
+        let topic = Topic { version: state.map.version, writer: Incarnation(2), segment };
+        state.list(topic, None);
+        state.adopt(Rules::LATEST);
+        assert_eq!(state.map.feed.aged.get(&topic).map(|it| it.pages), Some(u64::MAX));
+    }
 
     #[test]
     fn a_late_repeat_brings_no_former_ledger_back() {
