@@ -8,6 +8,9 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+
 /// By descriptor.
 static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 
@@ -30,4 +33,19 @@ pub fn as_file(stream: impl AsFd) -> io::Result<File> {
         return Err(io::Error::other("it is closed"));
     }
     Ok(stream.as_fd().try_clone_to_owned()?.into())
+}
+
+/// Waits until all that was written to a pipe has been read. It is a broken pipe if the reader ends first.
+pub fn wait_until_read(pipe: &File) -> io::Result<()> {
+    const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+    let mut has_ended = false;
+    while rustix::io::ioctl_fionread(pipe)? > 0 {
+        if has_ended {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        // With no event asked for, only the reader's end cuts this short.
+        let mut watched = [PollFd::new(pipe, PollFlags::empty())];
+        has_ended = retry_on_intr(|| poll(&mut watched, Some(&LOOK_EVERY)))? > 0;
+    }
+    Ok(())
 }

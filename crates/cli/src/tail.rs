@@ -1,6 +1,7 @@
 //! `hotshard tail`: a ledger's changes on standard output.
 
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
@@ -32,20 +33,25 @@ pub fn run(args: Args) -> Result<()> {
     let stop = Stop::on_signal()?;
     let mut tail = Tail::open(&args.data, args.cursor.as_deref())?;
     let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
-    // A cursor must not outlive a power cut that the lines before it do not.
-    let syncs = args.cursor.is_some() && output.metadata()?.is_file();
+    let kind = output.metadata()?.file_type();
+    // A cursor must not outlive a power cut, or a consumer's death, that the lines before it do not.
+    let mut deliver = |lines: &[u8]| {
+        output.write_all(lines)?;
+        match args.cursor.is_some() && !lines.is_empty() {
+            true if kind.is_file() => output.sync_data(),
+            true if kind.is_fifo() => stdio::wait_until_read(&output),
+            _ => Ok(()),
+        }
+    };
     let (mut lines, mut end) = (Vec::new(), tail.end()?);
     while !stop.is_requested() {
         let has_more = tail.next(end, &mut lines);
         if lines.len() < CHUNK && matches!(has_more, Ok(true)) {
             continue;
         }
-        match output.write_all(&lines) {
+        match deliver(&lines) {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
             written => written.context("cannot write to standard output")?,
-        }
-        if syncs && !lines.is_empty() {
-            output.sync_data()?;
         }
         lines.clear();
         tail.save_cursor()?;

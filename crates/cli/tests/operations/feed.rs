@@ -202,3 +202,20 @@ fn a_consumer_is_told_when_a_stopped_ledger_is_rolled_back_in_place() {
     let mut later = all.iter().skip_while(|line| line["key"] != "k:reported");
     assert_eq!(later.find(|line| line["key"] != "k:reported").unwrap()["op"], "gap", "{all:?}");
 }
+
+#[test]
+fn the_cursor_passes_no_line_that_a_dead_consumer_left_in_the_pipe() {
+    let local = Local::with(|spec| spec.ledger = vec!["budget:".into()]);
+    let tail = |flags: &[&str]| {
+        let mut command = hotshard(["tail", "ledger-0"].iter().chain(flags));
+        command.current_dir(&local.dir);
+        command
+    };
+    crate::pipelines::ask::<()>(&local, "SET budget:1 100");
+    eventually("the ledger has the change", || succeeds(&mut tail(&[])).contains("budget:1"));
+    let mut running = Running::start(tail(&["--cursor=cursor"]).stdout(Stdio::piped()));
+    std::io::Read::read_exact(&mut running.0.stdout.take().unwrap(), &mut [0]).unwrap();
+    running.0.wait().unwrap();
+    assert!(succeeds(&mut tail(&["--cursor=cursor"])).contains("budget:1"));
+    assert_eq!(succeeds(&mut tail(&["--cursor=cursor"])), "");
+}
