@@ -54,6 +54,8 @@ pub(crate) struct Leases {
     callers: BTreeMap<LinkId, (Option<Incarnation>, Awake)>,
     /// Each other coordinator's newest gossip.
     opinions: BTreeMap<u64, (Awake, Gossip)>,
+    /// When one coordinator was last known to hear another.
+    listened: BTreeMap<(u64, u64), Awake>,
     said: Option<(Awake, Gossip)>,
     in_touch: Streak,
     /// It has been in touch with a majority for long enough to have learnt of a newer leader.
@@ -72,6 +74,7 @@ impl Leases {
             stragglers_until: Awake::default(),
             callers: BTreeMap::new(),
             opinions: BTreeMap::new(),
+            listened: BTreeMap::new(),
             said: None,
             in_touch: Streak::default(),
             has_news: false,
@@ -147,6 +150,8 @@ impl Leases {
         for id in &gossip.heard {
             self.holders.entry(*id).and_modify(|it| it.heard_at[gossip.from as usize] = awake);
         }
+        let links = gossip.listens_to.iter().map(|to| (gossip.from, *to));
+        self.listened.extend(links.chain([(self.id, gossip.from)]).map(|link| (link, awake)));
         self.opinions.insert(gossip.from, (awake, gossip));
     }
 
@@ -232,6 +237,13 @@ impl Leases {
     /// Whether this coordinator is in touch with a majority. If not, it may be the one that is cut off.
     pub fn is_in_touch(&self, awake: Awake) -> bool {
         self.neighbours(awake).count() + 1 >= self.majority()
+    }
+
+    /// Whether two coordinators are known to hear each other, but for a busy moment.
+    pub fn are_in_touch(&self, one: u64, other: u64, awake: Awake) -> bool {
+        let is_recent =
+            |pair| self.listened.get(&pair).is_some_and(|at| awake - *at <= MASS_SILENCE);
+        is_recent((one, other)) && is_recent((other, one))
     }
 
     /// Whether this coordinator is granting the member leases.

@@ -200,7 +200,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         problems.push(format!("node {} is not renewing its lease", node.address.escape_debug()));
     }
     for node in status.node_list.iter().filter(|node| node.alive && leader.is_some()) {
-        let reason = view.group.left_out(node.incarnation);
+        let reason = view.group.hindrance(node.incarnation, view.awake);
         problems.extend(
             reason.map(|it| format!("node {} is left out: {it}", node.address.escape_debug())),
         );

@@ -31,7 +31,7 @@ pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Ve
         let lacks = [
             for_pool(rack, view),
             for_coordinators(rack, view).or_else(|| for_leases(rack, status, view)),
-            for_nodes(rack, status),
+            for_nodes(rack, status, view),
         ];
         advice
             .extend(lacks.into_iter().flatten().map(|lack| format!("without rack {rack}, {lack}")));
@@ -76,10 +76,20 @@ fn for_pool(rack: Rack, view: View) -> Option<String> {
 
 fn for_coordinators(rack: Rack, view: View) -> Option<String> {
     let all = &view.coordinator_racks;
-    let left = all.iter().flatten().filter(|it| **it != rack).count();
-    (2 * left <= all.len()).then(|| {
-        "no majority of coordinators is known to be left; run them all, each with --rack, in at least three racks".to_owned()
-    })
+    let left = (0..).zip(all).filter(|(_, it)| it.is_some_and(|it| it != rack)).map(|(id, _)| id);
+    let could_lead = |one| {
+        let reaches =
+            |other: &u64| *other == one || view.leases.are_in_touch(one, *other, view.awake);
+        2 * left.clone().filter(reaches).count() > all.len()
+    };
+    if 2 * left.clone().count() <= all.len() {
+        Some("no majority of coordinators is known to be left; run them all, each with --rack, in at least three racks".to_owned())
+    } else {
+        (!left.clone().any(could_lead)).then(|| {
+            "no majority of coordinators would reach one another; mend the links between them"
+                .to_owned()
+        })
+    }
 }
 
 /// A coordinator that answers the leader may still be of no use to a node.
@@ -98,10 +108,13 @@ fn for_leases(rack: Rack, status: &Status, view: View) -> Option<String> {
     Some(format!("node {address} would reach no majority of coordinators; mend its links to them"))
 }
 
-fn for_nodes(rack: Rack, status: &Status) -> Option<String> {
+fn for_nodes(rack: Rack, status: &Status, view: View) -> Option<String> {
     let mut able = status.node_list.iter().filter(|node| node.alive && node.index_budget > 0);
-    let is_left = able.any(|node| node.rack.is_some_and(|it| it != rack));
+    let is_left = able.any(|node| {
+        node.rack.is_some_and(|it| it != rack)
+            && view.group.hindrance(node.incarnation, view.awake).is_none()
+    });
     (!is_left).then(|| {
-        "no node that takes shards is known to be left; start one elsewhere, with --rack".to_owned()
+        "no node that takes shards is known to be left; start one elsewhere, with --rack, or mend the links of one that is left out".to_owned()
     })
 }

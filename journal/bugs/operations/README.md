@@ -29,3 +29,5 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [typed-list-added-to-the-file](typed-list-added-to-the-file.md) | 2027-01-09 | A typed `--prefix` was added to those of the settings file. |
 | [units-started-too-soon](units-started-too-soon.md) | 2027-01-09 | A systemd unit counted as started before its process was ready. |
 | [unraised-formats](unraised-formats.md) | 2027-01-09 | Formats and steps had changed since 0.4.0 under its versions, so its folders would not have opened. |
+| [healthy-with-no-leases](healthy-with-no-leases.md) | 2027-01-10 | `status` said healthy while no node had a lease. |
+| [rack-claim-ignores-cuts](rack-claim-ignores-cuts.md) | 2027-01-10 | `survives_rack_loss` ignored cuts between coordinators, and nodes that were left out. |

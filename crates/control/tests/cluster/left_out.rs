@@ -138,3 +138,15 @@ fn a_steward_is_not_evicted_for_a_node_whose_links_are_coming_back() {
     cluster.run(ms(3000));
     assert_eq!(cluster.status().evictions, evictions);
 }
+
+#[test]
+fn a_cluster_whose_nodes_all_lack_a_lease_is_not_healthy() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.nodes.iter_mut().for_each(|node| node.cut_from = vec![1, 2]);
+    cluster.run(ms(3000));
+    let problems = cluster.status().problems;
+    let named = problems.iter().filter(|it| it.contains("cut from most coordinators"));
+    assert_eq!(named.count(), cluster.nodes.len(), "{problems:?}");
+    cluster.nodes.iter_mut().for_each(|node| node.cut_from.clear());
+    cluster.within(ms(3000), |it| it.status().healthy);
+}

@@ -244,12 +244,40 @@ fn a_stewards_tables_lie_on_few_servers_and_each_server_has_its_share() {
     assert!(tables.len() == 12 && tables.values().all(|it| (72..=96).contains(it)), "{tables:?}");
 }
 
-#[test]
-fn a_coordinator_that_the_nodes_do_not_reach_helps_to_survive_no_rack() {
+fn in_three_racks() -> Cluster {
     let mut cluster = filled(&shape("abcabc"), 30);
     let racks = || "abc".chars().map(|name| name.to_string().parse().ok());
     cluster.control().set_coordinator_racks(racks().collect());
     cluster.nodes.iter_mut().zip(racks()).for_each(|(node, rack)| node.rack = rack);
+    cluster
+}
+
+#[test]
+fn coordinators_that_are_cut_from_each_other_do_not_survive_the_third_ones_rack() {
+    let mut cluster = in_three_racks();
+    for apart in [vec![], vec![1, 2], vec![]] {
+        cluster.apart = apart.clone();
+        cluster.run(ms(3000));
+        let advice = cluster.status().rack_advice;
+        assert_eq!(advice.len(), apart.len() / 2, "{advice:?}");
+        assert!(advice.iter().all(|it| it.contains("without rack a, no majority")), "{advice:?}");
+    }
+}
+
+#[test]
+fn nodes_that_are_left_out_help_to_survive_no_rack() {
+    let mut cluster = in_three_racks();
+    for (node, server) in [(0, 1), (1, 0)] {
+        cluster.nodes[node].blind_to = vec![cluster.world.servers[server].address.clone()];
+    }
+    cluster.run(ms(20_000));
+    let advice = cluster.status().rack_advice;
+    assert!(advice.iter().any(|it| it.contains("without rack c, no node")), "{advice:?}");
+}
+
+#[test]
+fn a_coordinator_that_the_nodes_do_not_reach_helps_to_survive_no_rack() {
+    let mut cluster = in_three_racks();
     for cut_from in [vec![], vec![1], vec![]] {
         cluster.nodes.iter_mut().for_each(|node| node.cut_from = cut_from.clone());
         cluster.run(ms(3000));

@@ -225,6 +225,13 @@ impl Group {
         self.entries.get(&id).filter(|entry| entry.is_left_out)?.out.map(|(_, reason)| reason)
     }
 
+    /// Why a member cannot serve, if it is left out or has long had no lease. Nobody is left out while there is no group.
+    pub fn hindrance(&self, id: Incarnation, now: Awake) -> Option<Reason> {
+        let (since, reason) = self.entries.get(&id)?.out?;
+        let has_no_lease = reason == Reason::Coordinators && now - since >= LASTING;
+        self.left_out(id).or(has_no_lease.then_some(reason))
+    }
+
     /// Whether a member is left out only for links that relays stand in for. It can then hand its shards over.
     pub fn steps_aside(&self, id: Incarnation) -> bool {
         let is_lost = |one, other| {

@@ -115,6 +115,8 @@ pub struct Cluster {
     pub disks_stall: bool,
     /// A coordinator that is cut from the others, and so from the log.
     pub cut_off: Option<usize>,
+    /// Coordinators that do not hear one another's gossip.
+    pub apart: Vec<usize>,
     /// How often a leader has offered the lead, and whether it is then left with it.
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
@@ -173,6 +175,7 @@ impl Cluster {
             uncommitted: VecDeque::new(),
             disks_stall: false,
             cut_off: None,
+            apart: Vec::new(),
             hand_overs: 0,
             hand_overs_fail: false,
             config,
@@ -306,7 +309,8 @@ impl Cluster {
             Output::Propose(command) => self.uncommitted.push_back(command),
             Output::Gossip(gossip) => {
                 for (id, other) in self.coordinators.iter_mut().enumerate() {
-                    if other.running && self.cut_off != Some(id) {
+                    let is_apart = [from, id].iter().all(|it| self.apart.contains(it));
+                    if other.running && self.cut_off != Some(id) && !is_apart {
                         other.timed(|control| control.gossip(gossip.clone(), now));
                     }
                 }
