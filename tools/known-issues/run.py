@@ -21,7 +21,8 @@ HERE = Path(__file__).resolve().parent
 TOP = HERE.parent.parent
 # A busy machine can hide even a bug that needs no race, so one pass does not yet call it fixed.
 TRIES = 3
-SECONDS = 300
+# Only a case that hangs should reach this, also on a host that is several times slower.
+SECONDS = 900
 
 
 class Outcome(Enum):

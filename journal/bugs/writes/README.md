@@ -19,3 +19,4 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [refund-with-the-spends-id](refund-with-the-spends-id.md) | 2027-01-08 | A refund with its spend's id succeeded and refunded nothing. |
 | [giver-kept-ids-for-each-move](giver-kept-ids-for-each-move.md) | 2027-01-09 | A giver kept a shard's ids once for each move. |
 | [writes-wait-for-a-silent-reader](writes-wait-for-a-silent-reader.md) | 2027-01-09 | After a table grew, its writes waited 20 ms for a paused node. |
+| [heirs-load-delays-writes](heirs-load-delays-writes.md) | 2027-01-10 | An heir's reading of a key's ids delayed each of its writes. |

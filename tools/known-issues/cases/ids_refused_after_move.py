@@ -1,12 +1,13 @@
 """Gives one counter 24 million ids, and then restarts both stewards in turn with SIGTERM.
 
 Meanwhile a client of a third node, which has no shards, sends one HS.INCRBY with a new id at a time.
-Ids are kept for 180 s here only so that a slow machine gets as many. Sending them takes about a minute.
+Ids are kept for an hour, so that a slow machine forgets none. Sending them takes about a minute.
 
 Right outcome: no error, and no wait of over half a second.
 --control: the same load and restarts, but the load is plain INCRBY, so that few ids are remembered.
 """
 
+import itertools
 import multiprocessing
 import threading
 
@@ -17,15 +18,16 @@ IDS, SENDERS, BATCH = 24_000_000, 3, 4000
 
 
 def fill(node, sender, with_ids):
-    link, end = Connection(node).socket, rig.now() + 130
+    link, applied = Connection(node).socket, 0
     words = lambda i: ("HS.INCRBY", "counter", 1, f"{sender}-{i}-@@@@@@") if with_ids else ("INCRBY", "counter", 1)
     batch = b"".join(encode(*words(i)) for i in range(BATCH))
-    for number in range(IDS // SENDERS // BATCH):
+    for number in itertools.count():
         link.sendall(batch.replace(b"@@@@@@", b"%06d" % number))
-        left = BATCH
-        while left:
-            left -= rig.need(link.recv(1 << 20), "the node closed the connection").count(b"\n")
-        if rig.now() > end:
+        replies = b""
+        while replies.count(b"\n") < BATCH:
+            replies += rig.need(link.recv(1 << 20), "the node closed the connection")
+        applied += (b"\n" + replies).count(b"\n:")
+        if applied >= IDS // SENDERS:
             break
 
 
@@ -43,7 +45,7 @@ def count(node, stop, errors, gaps):
 
 
 def case(control):
-    with rig.Cluster(nodes=2, bare=1, memory="1536MiB", node_memory="2GiB", node_flags=["--remember-ids", 180]) as c:
+    with rig.Cluster(nodes=2, bare=1, memory="1536MiB", node_memory="2GiB", node_flags=["--remember-ids", 3600]) as c:
         began = rig.now()
         senders = [
             multiprocessing.get_context("fork").Process(target=fill, args=(c.nodes[i], i, not control), daemon=True) for i in range(SENDERS)
@@ -52,7 +54,7 @@ def case(control):
         [sender.join() for sender in senders]
         total = int(Connection(c.nodes[2]).surely([("GET", "counter")])[0])
         print(f"{total} increments in {rig.now() - began:.0f} s")
-        rig.need(total > 0.9 * IDS, "too few increments applied")
+        rig.need(total >= IDS, "too few increments applied")
         stop, errors, gaps = threading.Event(), [], []
         client = threading.Thread(target=count, args=(c.nodes[2], stop, errors, gaps), daemon=True)
         client.start()

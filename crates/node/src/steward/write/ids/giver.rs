@@ -184,6 +184,26 @@ mod tests {
     use crate::steward::with_tables;
 
     #[test]
+    fn a_load_leaves_room_for_the_writes_that_a_giver_lets_through() {
+        let ctx = with_tables([]);
+        let reads = |has_giver: bool| {
+            let mut history = History::new(Chunks::new(0..1000, 1_000_000, Until::NEVER));
+            let (peer, answers, unasked) = (
+                Peer { seat: Default::default(), incarnation: ctx.me },
+                Default::default(),
+                vec![],
+            );
+            let giver =
+                Giver { peer, epoch: Epoch(1), end: 1000, since: Filter::new(0), answers, unasked };
+            history.giver = has_giver.then(|| Box::new(giver));
+            let mut asked = Vec::new();
+            history.load(|number| asked.push(number));
+            asked.len()
+        };
+        assert!(reads(true) > 0 && 8 * reads(true) < reads(false));
+    }
+
+    #[test]
     fn giving_a_shard_away_again_drops_what_was_kept_for_its_earlier_heir() {
         let (ctx, mut moved) = (&mut with_tables([]), Moved::default());
         for shard in [ShardId(0), ShardId(1)] {

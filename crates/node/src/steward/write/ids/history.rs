@@ -18,6 +18,8 @@ use super::recent::Recent;
 
 /// The most chunks of one key that are being read.
 const READS: usize = 256;
+/// The most that a load reads while a giver answers for it. Writes go on meanwhile, and each waits behind these.
+const READS_BESIDE_WRITES: usize = 16;
 
 #[derive(Clone, Copy)]
 struct Chunk {
@@ -218,7 +220,8 @@ impl History {
 
     /// Asks for more of the chunks that are not in the filter yet.
     pub fn load(&mut self, mut ask: impl FnMut(u64)) {
-        while self.reading.len() < READS
+        let most = if self.giver.is_some() { READS_BESIDE_WRITES } else { READS };
+        while self.reading.len() < most
             && let Some(number) = self.unasked.next()
         {
             self.reading.entry(number).or_insert_with(|| (ask(number), FxHashSet::default()).1);
@@ -240,11 +243,10 @@ impl History {
         }
         let mut verdict = Verdict::New;
         let (hash, live) = (id.short(seed), self.numbers());
-        // These reads must not wait for the load's.
-        let (told, own, most_reads) = match &mut self.giver {
-            None => (Vec::new(), Some(self.filter.candidates(hash, live)), READS),
+        let (told, own) = match &mut self.giver {
+            None => (Vec::new(), Some(self.filter.candidates(hash, live))),
             Some(giver) => match giver.candidates(hash, live) {
-                Some(told) => (told, None, 2 * READS),
+                Some(told) => (told, None),
                 None => return Verdict::Open,
             },
         };
@@ -261,7 +263,7 @@ impl History {
                 }
                 None => verdict = Verdict::Open,
             }
-            if self.reading.len() < most_reads || self.reading.contains_key(&number) {
+            if self.reading.len() < READS || self.reading.contains_key(&number) {
                 let begin = || (ask(number), FxHashSet::default()).1;
                 self.reading.entry(number).or_insert_with(begin).insert(id);
             }
