@@ -19,3 +19,4 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [ci-side-by-side](ci-side-by-side.md) | 2027-01-09 | Where CI's time went, and how its builds and tests came to run side by side. |
 | [cores-that-wake-late](cores-that-wake-late.md) | 2027-01-09 | Why timed scenarios failed on a busy host, and why their cores are kept awake. |
 | [tests-on-saturated-cores](tests-on-saturated-cores.md) | 2027-01-09 | Tests of the port and of signals that failed on saturated cores, with the counts before and after. |
+| [narrower-excuses](narrower-excuses.md) | 2027-01-10 | Evictions are excused by time, and the simulator's errors by shard. |

@@ -61,7 +61,7 @@ impl Pauses {
         figures.add("host.longest_pause_ms", millis(self.longest));
     }
 
-    /// `watched` has the figures that do not come from the clients, such as `evictions`. They have
+    /// `watched` has the figures that do not come from the clients, such as `moves`. They have
     /// no times, so after a fault of the host's they say nothing, and are left out.
     pub fn discount(&self, log: &Log, timeline: &Timeline, watched: &Figures) -> Figures {
         // A deadline of a few milliseconds has run on in the pause.
@@ -87,6 +87,9 @@ impl Pauses {
         });
         let impairments = timeline.impairments.iter().cloned().chain(unplanned);
         let windows = timeline.windows.iter();
+        let follows_no_fault = |span: &&Range<u64>| {
+            self.faults.iter().all(|it| span.end < it.start || it.end + AFTERMATH < span.start)
+        };
         let net_spans = |spans: &[Range<u64>]| spans.iter().map(|it| self.net_span(it)).collect();
         let timeline = Timeline {
             events: Vec::new(),
@@ -96,6 +99,7 @@ impl Pauses {
                 .collect(),
             windows: windows.map(|(name, span)| (name.clone(), self.net_span(span))).collect(),
             states: timeline.states.iter().map(|(name, spans)| (*name, net_spans(spans))).collect(),
+            evictions: timeline.evictions.iter().filter(follows_no_fault).cloned().collect(),
         };
         let mut figures = if self.faults.is_empty() { watched.clone() } else { Figures::default() };
         figures.measure(&log, &timeline);
@@ -172,7 +176,7 @@ mod tests {
         }
     }
 
-    /// A run with a fault at 1 s that takes 2.1 s to get over, a late auction, two refusals and an eviction.
+    /// A run with a fault at 1 s that takes 2.1 s to get over, a late auction, two refusals and an eviction at 7 s.
     fn discounted(pauses: &[(u64, u64)]) -> [Option<f64>; 4] {
         let batches = vec![
             batch(Kind::Auctions, 100, 110, 10),
@@ -183,7 +187,8 @@ mod tests {
         let sweeps = vec![Sweep { node: 0, call: 1010 * MS, end: 3100 * MS }];
         let mut timeline = Timeline::default();
         timeline.faults.push(1000 * MS..1001 * MS);
-        let watched = Figures([("evictions".into(), 1.0)].into());
+        timeline.evictions.push(7000 * MS..7250 * MS);
+        let watched = Figures::default();
         let pauses = Pauses::new(pauses.iter().map(|(from, to)| from * MS..to * MS).collect());
         let figures =
             pauses.discount(&Log { batches, sweeps, ..Log::default() }, &timeline, &watched);
@@ -252,6 +257,8 @@ mod tests {
 
     #[test]
     fn a_long_pause_excuses_its_aftermath_and_nothing_later() {
-        assert_eq!(discounted(&[(4000, 4100)]), [Some(2100.0), Some(0.5), Some(1.0), None]);
+        assert_eq!(discounted(&[(4000, 4100)]), [2100.0, 0.5, 1.0, 1.0].map(Some));
+        assert_eq!(discounted(&[(6000, 6100)]), [2100.0, 0.5, 2.0, 0.0].map(Some));
+        assert_eq!(discounted(&[(7300, 7400)]), [2100.0, 0.5, 1.0, 1.0].map(Some));
     }
 }

@@ -18,6 +18,8 @@ pub struct Timeline {
     pub impairments: Vec<Impairment>,
     pub windows: Vec<(String, Range<u64>)>,
     pub states: States,
+    /// For each eviction, the time between the two looks at the status in which it happened.
+    pub evictions: Vec<Range<u64>>,
 }
 
 /// The times in which the cluster was in some state, by the figure that sums them.
@@ -100,6 +102,7 @@ impl Figures {
         }
         self.outages(log, timeline);
         self.pace(log);
+        self.add("evictions", timeline.evictions.len() as f64);
         for (name, spans) in &timeline.states {
             self.add(name, millis(spans.iter().map(|span| span.end - span.start).sum()));
         }

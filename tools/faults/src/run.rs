@@ -163,9 +163,10 @@ impl Run {
             fs::write(folder.join("status.json"), format!("{status:#}"))?;
         }
         self.figures = script.figures;
-        let (watched, states) = monitor.stop();
-        self.figures.0.extend(watched.0);
-        script.timeline.states = states;
+        let watched = monitor.stop();
+        self.figures.0.extend(watched.figures.0);
+        script.timeline.states = watched.states;
+        script.timeline.evictions = watched.evictions;
         script.footprints.report(&mut self.figures);
         drop(script.stage);
         if let Some(watch) = watch {

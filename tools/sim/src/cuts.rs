@@ -1,7 +1,8 @@
 //! Cuts a fixed set of links, and checks that the cluster settles on a group that serves every key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hotshard_format::ids::ShardId;
 use hotshard_map::{Extent, MemberState};
 use hotshard_node::Phase;
 
@@ -113,16 +114,17 @@ impl World {
         self.trace(format_args!("PHASE links are cut: {cuts:?}"));
         let (evictions, mut vigil) = (self.evictions(), Vigil::default());
         let mut settled = self.settle_under(cuts, &mut vigil)?;
-        let (serving, answers_from) = loop {
+        let (serving, answers_from, mut lacking) = loop {
             // A put may replace a record that cannot be read, so that is looked for beforehand.
-            let answers_from = if self.may_lack_records() { Nanos::MAX } else { self.now() };
+            let (answers_from, lacking) = (self.now(), self.shards_lacking_records());
             if let Some(serving) = self.watch(&settled, &mut vigil)? {
-                break (serving, answers_from);
+                break (serving, answers_from, lacking);
             }
             settled = self.settle_again(cuts, &settled, &mut vigil)?;
         };
-        self.check_probes(&vigil);
-        let group = self.check_group(serving, answers_from);
+        lacking.extend(self.shards_lacking_records());
+        self.check_probes(&vigil, &lacking);
+        let group = self.check_group(serving, answers_from, &lacking);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
         self.tally.add("evictions for cuts", self.evictions() - evictions);
         self.tally.add("servers given up", (self.setup.servers - settled.2.iter().count()) as u64);
@@ -214,19 +216,19 @@ impl World {
     /// Asks every node for every key. One of them must have answered by `due`.
     fn probe_keys(&mut self, due: Nanos, vigil: &mut Vigil) {
         vigil.probes.push((self.now(), due));
-        self.ledger.probes.insert(self.now(), None);
+        self.ledger.probes.insert(self.now(), Vec::new());
         for n in 0..self.setup.nodes {
             let all_keys = self.workload.lookups(0..self.workload.load.keys);
             self.call(n, all_keys, PATIENT, 0);
         }
     }
 
-    fn check_probes(&mut self, vigil: &Vigil) {
-        let is_late =
-            |(call, due): &&(Nanos, Nanos)| self.ledger.probes[call].is_none_or(|end| end > *due);
-        if let Some((call, _)) = vigil.probes.iter().find(is_late)
-            && !self.may_lack_records()
-        {
+    fn check_probes(&mut self, vigil: &Vigil, lacking: &BTreeSet<ShardId>) {
+        let is_late = |(call, due): &&(Nanos, Nanos)| {
+            let mut answers = self.ledger.probes[call].iter();
+            !answers.any(|(end, unread)| end <= due && unread.is_subset(lacking))
+        };
+        if let Some((call, _)) = vigil.probes.iter().find(is_late) {
             let call = *call as f64 / 1e9;
             self.fail(
                 Check::Progress,
@@ -237,9 +239,11 @@ impl World {
 
     /// The only good replica of a damaged record may be on a server that was given up, or nowhere. And a former
     /// table that has lost its twin serves few keys until an operator accepts that.
-    fn may_lack_records(&self) -> bool {
-        self.tally.counts.contains_key("logs damaged") && self.lacks_a_key()
-            || self.map().shards.iter().any(|row| row.tables.await_acceptance())
+    fn shards_lacking_records(&self) -> BTreeSet<ShardId> {
+        let is_damaged = self.tally.counts.contains_key("logs damaged");
+        let damaged = if is_damaged { self.shards_lacking_a_key() } else { Vec::new() };
+        let unaccepted = self.map().all_shards().filter(|(_, row)| row.tables.await_acceptance());
+        unaccepted.map(|(id, _)| id).chain(damaged).collect()
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
@@ -299,7 +303,7 @@ impl World {
     }
 
     /// Holds the leader's verdict against the true state of the links, and returns the group.
-    fn check_group(&mut self, serving: Hosts, since: Nanos) -> Hosts {
+    fn check_group(&mut self, serving: Hosts, since: Nanos, lacking: &BTreeSet<ShardId>) -> Hosts {
         let (status, up) = (self.leaders_status(), self.arrangement().2);
         let is_named = |host| status.problems.iter().any(|it| it.contains(&format!("{host} is")));
         let members = status.node_list.iter().map(|node| (Host::parse(&node.address), node));
@@ -309,8 +313,10 @@ impl World {
         let holders = holders.map(|(host, _)| Hosts::only(host)).fold(Hosts(0), Hosts::and);
         let fault = (0..self.setup.nodes).find_map(|n| {
             let host = Host::Node(n);
-            let failed = self.ledger.last_failed.get(&n).is_some_and(|call| *call >= since);
-            let failed = failed && !self.may_lack_records();
+            let failed = self.ledger.last_failed.iter().any(|(&(node, shard), call)| {
+                let is_whole = shard.map_or(lacking.is_empty(), |it| !lacking.contains(&it));
+                node == n && *call >= since && is_whole
+            });
             let fault = match (group.contains(host), self.fits_in(host, group.and(up))) {
                 (true, false) => "is in the group, but does not reach all that it needs",
                 (true, true) if failed || !serving.contains(host) => "is in the group, but failed",

@@ -48,7 +48,9 @@ impl Plan {
 impl World {
     pub(crate) fn damage_logs(&mut self, s: usize, harm: Harm, both: bool) {
         let s = *self.faults.damaged.get_or_insert(s);
-        self.faults.excuses.data_lost |= both;
+        if both {
+            self.faults.excuses.lose_replicas();
+        }
         let logs = self.map().all_segments().filter(|(_, row)| row.state.writer().is_some());
         for (segment, row) in Vec::from_iter(logs.map(|(id, row)| (id, row.clone()))) {
             let places = Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it)));

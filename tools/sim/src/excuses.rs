@@ -1,5 +1,8 @@
 //! Which errors the faults so far can explain. Any other error fails the run.
 
+use std::collections::BTreeMap;
+
+use hotshard_format::ids::ShardId;
 use hotshard_format::write::Error;
 use hotshard_map::Space;
 
@@ -30,19 +33,31 @@ pub enum Trouble {
     Overload,
 }
 
+type ShardTimes = BTreeMap<ShardId, Vec<(Nanos, Nanos)>>;
+
+/// Those of one shard, or else of all.
+fn times_of(all: &ShardTimes, shard: Option<ShardId>) -> impl Iterator<Item = (Nanos, Nanos)> {
+    let needed = all.iter().filter(move |(id, _)| shard.is_none_or(|it| it == **id));
+    needed.flat_map(|(_, times)| times).copied()
+}
+
 #[derive(Default)]
 pub struct Excuses {
     troubles: Vec<(Trouble, Nanos, Nanos)>,
     /// The times in which the map rationed ids.
     rations: Vec<(Nanos, Nanos)>,
-    /// The times in which a former table had no other to be compared with.
-    lone_tables: Vec<(Nanos, Nanos)>,
+    /// The times in which a shard's former table had no other to be compared with.
+    lone_tables: ShardTimes,
+    /// The times in which a shard had a loss that only an operator can accept.
+    unaccepted: ShardTimes,
     wall_steps: Vec<(Host, i64)>,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
     /// A second server was lost during such a time. One that is only away is no excuse.
     pub double_loss: bool,
-    /// After such a double loss, the map had something with no replica left.
+    /// After such a double loss, or damage to both replicas, something had no good replica left.
+    pub replicas_lost: bool,
+    /// Some keys stay refused for the rest of the run: by that, or for want of an operator.
     pub data_lost: bool,
     /// An operator is to accept what an upgrade cannot check.
     pub has_operator: bool,
@@ -82,8 +97,16 @@ impl Excuses {
         follow(&mut self.rations, are, now);
     }
 
-    pub fn former_table_is_alone(&mut self, is: bool, now: Nanos) {
-        follow(&mut self.lone_tables, is, now);
+    pub fn former_table_is_alone(&mut self, shard: ShardId, is: bool, now: Nanos) {
+        follow(self.lone_tables.entry(shard).or_default(), is, now);
+    }
+
+    pub fn loss_is_unaccepted(&mut self, shard: ShardId, is: bool, now: Nanos) {
+        follow(self.unaccepted.entry(shard).or_default(), is, now);
+    }
+
+    pub fn lose_replicas(&mut self) {
+        (self.replicas_lost, self.data_lost) = (true, true);
     }
 
     pub fn wall_stepped(&mut self, host: Host, millis: i64) {
@@ -118,8 +141,21 @@ impl Excuses {
         onsets.any(|&(_, from, _)| (from..=from + AFTERMATH).contains(&end))
     }
 
-    /// Whether a job with the longest deadline may end in `error`.
-    pub fn explain(&self, error: Error, origin: Host, call: Nanos, end: Nanos) -> bool {
+    /// Whether the map had a loss in that shard at a job's call or after it. A steward refuses before it reports one.
+    pub fn explain_loss(&self, shard: Option<ShardId>, call: Nanos) -> bool {
+        let lasts = |until: Nanos| call <= until.saturating_add(RETRANSMISSION + AFTERMATH);
+        times_of(&self.unaccepted, shard).any(|(_, until)| lasts(until))
+    }
+
+    /// Whether a job with the longest deadline may end in `error`. With no `shard`, it needs them all.
+    pub fn explain(
+        &self,
+        error: Error,
+        origin: Host,
+        shard: Option<ShardId>,
+        call: Nanos,
+        end: Nanos,
+    ) -> bool {
         let overlaps = |from: Nanos, until: Nanos| {
             from <= end && call <= until.saturating_add(RETRANSMISSION + AFTERMATH)
         };
@@ -146,9 +182,12 @@ impl Excuses {
             || any(|trouble| matches!(trouble, Trouble::Pause(_))) && !is_lone_pause
             || roles.into_iter().any(|role| crashes(role).count() + racks().count() > 1);
         match error {
-            _ if self.data_lost => true,
-            Error::DataLoss => self.has_operator,
-            Error::TryAgain if self.lone_tables.iter().any(|it| overlaps(it.0, it.1)) => true,
+            _ if self.replicas_lost => true,
+            Error::TryAgain
+                if times_of(&self.lone_tables, shard).any(|it| overlaps(it.0, it.1)) =>
+            {
+                true
+            }
             Error::TryAgain => {
                 let crashed =
                     crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hotshard_format::ids::ShardId;
 use hotshard_format::record::Kind;
 use hotshard_format::time::{LEAST_WRITE_TIME, Now, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Write};
@@ -12,9 +13,9 @@ use hotshard_node::{Answer, Deadline, Done, Job, Lookups, Page, Phase, Ticket};
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::{Host, Hosts};
 use crate::node::Input;
-use crate::report::Check;
-use crate::translate;
+use crate::report::{Check, Failure};
 use crate::world::{Event, World};
+use crate::{keys, translate};
 
 /// The longest deadline.
 pub const PATIENT: Nanos = REQUEST_LIMIT.as_nanos() as Nanos;
@@ -33,10 +34,13 @@ pub struct Ledger {
     pub open: usize,
     /// Jobs that ended in an error.
     pub errors: u64,
-    /// For each node, the call of the newest job that failed although it had all the time it could ask.
-    pub last_failed: BTreeMap<usize, Nanos>,
-    /// The times at which all nodes were asked for every key, each with when the first had them all.
-    pub probes: BTreeMap<Nanos, Option<Nanos>>,
+    /// For each node and shard, the call of the newest job that failed although it had all the time it could ask.
+    /// A count or a scan has no one shard.
+    pub last_failed: BTreeMap<(usize, Option<ShardId>), Nanos>,
+    /// The times at which all nodes were asked for every key, with when each answered and the shards that it lacked.
+    pub probes: BTreeMap<Nanos, Vec<(Nanos, BTreeSet<ShardId>)>>,
+    /// The shard, the call and the description of each job that ended in `DATALOSS` and had no excuse yet.
+    losses: Vec<(Option<ShardId>, Nanos, String)>,
     /// What the newest count found.
     pub count: Option<u64>,
     /// The scan that is under way.
@@ -150,7 +154,7 @@ impl World {
         match (done, open.write.take()) {
             (Done::Write(result), Some(sent)) => {
                 if let Err(error) = result {
-                    self.note_error(&open, ticket, error);
+                    self.note_error(&open, ticket, Some(self.shard_of(&sent.key)), error);
                 }
                 let is_late = self.now() > open.deadline + GRACE && result != Err(Error::Unknown);
                 self.tally.add("writes answered past their deadlines", is_late.into());
@@ -178,6 +182,10 @@ impl World {
         }
     }
 
+    fn shard_of(&self, key: &[u8]) -> ShardId {
+        keys::shard_of(&self.map().settings, key)
+    }
+
     /// A job's deadline, or the first time after it at which its node could take a turn.
     fn due(&self, open: &Open) -> Nanos {
         let busy_until = self.nodes[open.node].as_ref().map_or(0, |process| process.held_up_until);
@@ -191,13 +199,13 @@ impl World {
     /// refused while a damaged log waits for its other replica. A fault must still explain it.
     fn note_error_of_all_shards(&mut self, open: &Open, ticket: Ticket, error: Error) {
         let before = self.ledger.last_failed.clone();
-        self.note_error(open, ticket, error);
+        self.note_error(open, ticket, None, error);
         if error == Error::TryAgain && self.shards_awaiting_a_replica() > 0 {
             self.ledger.last_failed = before;
         }
     }
 
-    fn note_error(&mut self, open: &Open, ticket: Ticket, error: Error) {
+    fn note_error(&mut self, open: &Open, ticket: Ticket, shard: Option<ShardId>, error: Error) {
         let (name, for_lack_of_time) = match error {
             _ if translate::is_answer(error) => return,
             Error::TooManyIds => ("too many ids", false),
@@ -224,16 +232,36 @@ impl World {
             self.tally.add("errors of patient callers", 1);
             let is_onset = self.faults.excuses.follows_onset(self.now());
             self.tally.add("errors as a part turned slow", is_onset.into());
-            let newest = self.ledger.last_failed.entry(open.node).or_default();
+            let newest = self.ledger.last_failed.entry((open.node, shard)).or_default();
             *newest = open.call.max(*newest);
         }
         if !excused
-            && !self.faults.excuses.explain(error, Host::Node(open.node), open.call, self.now())
+            && !self.faults.excuses.explain(
+                error,
+                Host::Node(open.node),
+                shard,
+                open.call,
+                self.now(),
+            )
         {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =
                 format!("{ticket:?}, called on node{node} at {call:.6} s, ended in {error:?}");
-            self.fail(Check::Explained, detail);
+            match error {
+                Error::DataLoss => self.ledger.losses.push((shard, open.call, detail)),
+                _ => self.fail(Check::Explained, detail),
+            }
+        }
+    }
+
+    /// Each `DATALOSS` needs a loss in its own shard, which the map may have shown only later.
+    pub(crate) fn check_losses(&self) -> Result<(), Failure> {
+        let mut losses = self.ledger.losses.iter();
+        match losses.find(|(shard, call, _)| !self.faults.excuses.explain_loss(*shard, *call)) {
+            Some((_, at, detail)) => {
+                Err(Failure { check: Check::Explained, at: *at, detail: detail.clone() })
+            }
+            None => Ok(()),
         }
     }
 
@@ -260,19 +288,20 @@ impl World {
         let is_quick = self.now() - open.call < 4 * self.setup.latency;
         self.tally
             .add(if is_quick { "batches within two round trips" } else { "slower batches" }, 1);
-        let is_read = |index| lookups.content(index).is_ok();
-        if let Some(end) = self.ledger.probes.get_mut(&open.call)
-            && lookups.len() >= self.workload.load.keys
-            && (0..lookups.len()).all(is_read)
-        {
-            end.get_or_insert(self.queue.now());
+        if self.ledger.probes.contains_key(&open.call) && lookups.len() >= self.workload.load.keys {
+            let unread = (0..lookups.len())
+                .filter(|index| lookups.content(*index).is_err_and(|it| !translate::is_answer(it)));
+            let answer = (self.now(), unread.map(|it| self.shard_of(lookups.key(it))).collect());
+            self.ledger.probes.entry(open.call).or_default().push(answer);
         }
         for index in 0..lookups.len() {
             match lookups.content(index) {
                 Ok(found) => {
                     self.saw(open, lookups.key(index), found.map(|it| (it.kind, it.value)))
                 }
-                Err(error) => self.note_error(open, ticket, error),
+                Err(error) => {
+                    self.note_error(open, ticket, Some(self.shard_of(lookups.key(index))), error)
+                }
             }
         }
     }

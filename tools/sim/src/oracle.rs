@@ -114,7 +114,7 @@ impl World {
         let part = |id| if self.faults.lost_with_rack.contains(id) { None } else { Some(id) };
         let lost_and_used = BTreeSet::from_iter(lost.map(|(id, _)| part(id))).len();
         if lost_and_used == 0 && !self.faults.excuses.unrepaired_loss
-            || self.faults.excuses.data_lost
+            || self.faults.excuses.replicas_lost
         {
             return;
         }
@@ -124,7 +124,7 @@ impl World {
         excuses.double_loss |= lost_and_used > 1;
         match fewest {
             0 if excuses.double_loss => {
-                excuses.data_lost = true;
+                excuses.lose_replicas();
                 self.tally.add("runs that lost data", 1);
             }
             0 => self

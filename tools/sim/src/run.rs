@@ -41,7 +41,12 @@ pub fn run(plan: &Plan, trace: bool) -> Report {
     }
     world.tally.simulated = world.now();
     // A wrong answer says more than whatever else it may have led to.
-    let failure = world.check_history().and(result).and(world.check_no_damage()).err();
+    let failure = world
+        .check_history()
+        .and(result)
+        .and(world.check_no_damage())
+        .and(world.check_losses())
+        .err();
     Report { failure, tally: world.tally }
 }
 

@@ -2,6 +2,7 @@
 
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::former::{self, FormerCell};
+use hotshard_format::ids::ShardId;
 use hotshard_format::layout::{Layout, padded};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
@@ -110,13 +111,19 @@ impl World {
         self.tally.add("victims freed beside a lone former table", (frees && is_alone).into());
         self.tally.add("victims freed beside a disputed slot", (frees && is_disputed).into());
         self.faults.excuses.data_lost |= is_lost;
-        self.faults.excuses.former_table_is_alone(is_alone, now);
+        let (map, excuses) = (self.raft.state.map(), &mut self.faults.excuses);
+        for (id, row) in map.all_shards() {
+            let tables = &row.tables;
+            let has_lost_slots = map.shards_with_lost_slots().any(|it| it == id);
+            excuses.former_table_is_alone(id, tables.is_former() && !tables.suffice(), now);
+            excuses.loss_is_unaccepted(id, tables.await_acceptance() || has_lost_slots, now);
+        }
         self.tally.add("maps with a former table left alone", is_alone.into());
     }
 
-    /// Whether the bytes on the servers that are up make some key unreadable: its shard's tables were lost
+    /// The shards in which the bytes on the servers that are up make some key unreadable: the tables were lost
     /// with a damaged tail, or its record fails its checksum in each replica there.
-    pub(crate) fn lacks_a_key(&self) -> bool {
+    pub(crate) fn shards_lacking_a_key(&self) -> Vec<ShardId> {
         let map = self.map();
         let checksums = Checksums::new(map.settings.seed);
         let within_reach = |replica: &Extent| {
@@ -133,14 +140,15 @@ impl World {
                 !replicas.is_empty() && !replicas.into_iter().any(decodes)
             })
         };
-        map.all_shards().any(|(id, row)| {
+        let lacking = map.all_shards().filter(|&(id, row)| {
             let (table, layout) =
                 (row.tables.replicas.iter().find_map(within_reach), map.layout(id));
             let cells = layout.cells(table.map_or(&[], |it| &it[..row.tables.bytes() as usize]));
             let slots =
                 (0..).zip(cells).filter_map(|(position, cell)| layout.legible(position, &cell));
             row.tables.are_lost() || slots.filter(|it| !it.is_empty()).any(is_damaged)
-        })
+        });
+        lacking.map(|(id, _)| id).collect()
     }
 
     pub(crate) fn damage_tables(&mut self, s: usize, flips: Flips, one_in: u32) {
@@ -148,7 +156,8 @@ impl World {
         let s = if is_one_server { *self.faults.damaged.get_or_insert(s) } else { s };
         let excuses = &mut self.faults.excuses;
         if flips == Flips::Ruin {
-            (excuses.data_lost, excuses.double_loss) = (true, true);
+            excuses.lose_replicas();
+            excuses.double_loss = true;
         }
         let positions = self.positions();
         let source =

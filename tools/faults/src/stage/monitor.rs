@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -15,8 +16,7 @@ use crate::clients::Site;
 use crate::figures::{Figures, States};
 
 const POLL: Duration = Duration::from_millis(250);
-const TOTALS: [&str; 5] =
-    ["moves", "evictions", "segments_repaired", "segments_cleaned", "pool_bytes"];
+const TOTALS: [&str; 4] = ["moves", "segments_repaired", "segments_cleaned", "pool_bytes"];
 /// Each figure is the time for which a count in the status was not zero.
 const STATES: [(&str, &str); 2] = [("stale_ms", "shards_stale"), ("short_ms", "under_replicated")];
 const COUNTERS: [&str; 13] = [
@@ -38,7 +38,13 @@ const COUNTERS: [&str; 13] = [
 /// Polls `hotshard status` on a thread of its own, because a call can take seconds during a fault.
 pub struct Monitor {
     stop: Sender<()>,
-    thread: JoinHandle<(Figures, States)>,
+    thread: JoinHandle<Watched>,
+}
+
+pub struct Watched {
+    pub figures: Figures,
+    pub states: States,
+    pub evictions: Vec<Range<u64>>,
 }
 
 impl Monitor {
@@ -47,24 +53,29 @@ impl Monitor {
         let thread = thread::spawn(move || {
             let (mut figures, mut pooled) = (Figures::default(), None);
             let (mut states, mut since_poll) = (States::new(), 0..site.now());
+            let (mut evictions, mut last_answered) = (Vec::new(), 0);
             while stopped.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
+                let asked = site.now();
                 let output = Command::new(&line[0]).args(&line[1..]).arg("--json").output();
                 let status = output.ok().and_then(|it| serde_json::from_slice(&it.stdout).ok());
                 since_poll = since_poll.end..site.now();
                 if let Some(status) = status.filter(|status: &Value| status["leading"] == true) {
                     note(&status, &mut pooled, &mut figures);
+                    let count = status["evictions"].as_u64().unwrap_or_default() as usize;
+                    evictions.resize(count.max(evictions.len()), last_answered..since_poll.end);
+                    last_answered = asked;
                     for (name, count) in STATES {
                         let span = (status[count] != 0).then(|| since_poll.clone());
                         states.entry(name).or_default().extend(span);
                     }
                 }
             }
-            (figures, states)
+            Watched { figures, states, evictions }
         });
         Self { stop, thread }
     }
 
-    pub fn stop(self) -> (Figures, States) {
+    pub fn stop(self) -> Watched {
         drop(self.stop);
         self.thread.join().expect("the monitor does not panic")
     }
