@@ -123,6 +123,7 @@ async fn serve(
         era: era::Watch::default(),
         stamps: Default::default(),
         vouched: config.vouch.into(),
+        predates_claims: notes.cluster != 0 && notes.lineup.claims.is_empty(),
         log_is_void: Default::default(),
         draining: Default::default(),
         desk: events,

@@ -90,7 +90,7 @@ pub fn one_remains(shared: &Shared) -> bool {
     let remains = |(id, it): &(u64, Account)| {
         roster.is_counted_by(it) && (it.vouched || lineup::is_heir(*id, it, &all))
     };
-    all.iter().any(remains) || all.iter().all(|(_, it)| it.lineup.claims.is_empty())
+    shared.predates_claims || all.iter().any(remains)
 }
 
 /// From now on, a later claim to this id ends this run.

@@ -50,6 +50,23 @@ fn start_behind(group: &mut Group, proxies: &[String], targets: &Mutex<Vec<Strin
     }
 }
 
+/// Returns the proxies' addresses, and the memory servers.
+fn form_behind_proxies(
+    group: &mut Group,
+    servers: u16,
+    targets: &Arc<Mutex<Vec<String>>>,
+    witness: &mut Witness,
+) -> (Vec<String>, Vec<Running>) {
+    group.cluster.servers = (0..servers).map(|nth| group.spare_address(nth)).collect();
+    let servers = group.cluster.servers.iter().map(|it| memory_server(it)).collect();
+    let proxies = Vec::from_iter((0..3).map(|id| proxy_to(targets, id)));
+    start_behind(group, &proxies, targets);
+    group.all_serve();
+    witness.commit(group);
+    formed(group);
+    (proxies, servers)
+}
+
 /// A drain is refused while the others' answers are late.
 fn keep_from_leading(group: &Group, id: usize) {
     eventually("it is drained", || group.client().drain_coordinator(id as u64).ok());
@@ -198,14 +215,8 @@ fn all_come_back_in_new_seats_with_the_pool_or_an_empty_one() {
 fn copies_that_miss_half_of_the_pool_serve_only_once_they_have_shut_the_originals_out() {
     for missed in [2, 1] {
         let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
-        old.cluster.servers = vec![old.spare_address(0), old.spare_address(1)];
-        let _servers = Vec::from_iter(old.cluster.servers.iter().map(|it| memory_server(it)));
-        let targets = Arc::new(Mutex::new(old.addresses.clone()));
-        let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
-        start_behind(&mut old, &proxies, &targets);
-        old.all_serve();
-        witness.commit(&old);
-        formed(&old);
+        let targets = Arc::new(Mutex::new(Vec::new()));
+        let (proxies, _servers) = form_behind_proxies(&mut old, 2, &targets, &mut witness);
         come_to_rest(&old, &[0, 1, 2]);
         (0..3).for_each(|id| old.process(id).signal(Signal::STOP));
         (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
@@ -224,14 +235,8 @@ fn copies_that_miss_half_of_the_pool_serve_only_once_they_have_shut_the_original
 fn start_copies_that_miss_one_server(is_moved: bool) {
     for is_vouched_for in [false, true] {
         let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
-        old.cluster.servers = (0..3).map(|nth| old.spare_address(nth)).collect();
-        let _servers = Vec::from_iter(old.cluster.servers.iter().map(|it| memory_server(it)));
-        let targets = Arc::new(Mutex::new(old.addresses.clone()));
-        let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
-        start_behind(&mut old, &proxies, &targets);
-        old.all_serve();
-        witness.commit(&old);
-        formed(&old);
+        let targets = Arc::new(Mutex::new(Vec::new()));
+        let (proxies, _servers) = form_behind_proxies(&mut old, 3, &targets, &mut witness);
         pause_at_rest(&old, |_, _| true);
         (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
         let missed = &old.cluster.servers[..1];
