@@ -25,6 +25,12 @@ impl World {
             self.tally.add("twins adopted", 1);
             self.tally
                 .add("kept segments copied", matches!(row.state, SegmentState::Kept(_)).into());
+            let before = self.map_before.log_segment(segment);
+            let was_whole = before.is_some_and(|it| self.map_before.is_whole(&it.replicas));
+            self.tally.add("kept segments moved for a table", was_whole.into());
+            if row.replicas[0].server == row.replicas[1].server {
+                self.fail(Check::Durable, format!("segment {segment} lies twice on one server"));
+            }
             let start = Address { segment, born: row.born, offset: 0 };
             let Some(whole) = self.whole_bytes(&twin.extent, start) else { continue };
             // An append that was given up may still come, so only what was trimmed is sure to count.

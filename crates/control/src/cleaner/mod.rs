@@ -391,6 +391,10 @@ impl Cleaner {
                 || uncopied.contains(&it.id)
                 || it.gain() >= 0.0 && needs_repair(it.homes, view, servers)
         };
+        if let Some(floor) = Clearer::urgent_floor(supply, view) {
+            let marks = Marks { floor: marks.floor.min(floor as f64), ..marks };
+            selection.pick_for_repair(all.iter().filter(|it| it.in_site), marks);
+        }
         selection.pick_for_repair(all.iter().filter(must_go), marks);
         selection.pick_for_repair(self.balance.victims(&all, view).into_iter(), marks);
         let (fruitless, gain) = (informed && selection.is_empty(), selection.gain);

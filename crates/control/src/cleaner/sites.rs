@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Map, SegmentState, Space, Tables};
+use hotshard_map::{Map, Mark, Rules, SegmentState, Space, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 
 use super::is_keeping;
@@ -111,8 +111,11 @@ impl Clearer {
         if !view.state.kept_in_vain().is_empty() {
             return Some(Step::Unkeep);
         }
+
+        let has_no_twin = |id| view.map.is_marked(Mark::Flawed(id)) || view.map.before(Rules::V0_5);
         let is_fixed = |id, state| {
-            matches!(state, SegmentState::Pinned(_) | SegmentState::Kept(_))
+            matches!(state, SegmentState::Pinned(_))
+                || matches!(state, SegmentState::Kept(_)) && has_no_twin(id)
                 || damaged.contains_key(&id)
         };
         let gaps = gaps_between(is_fixed, view);
@@ -126,17 +129,20 @@ impl Clearer {
         if spoilt.is_some() {
             return spoilt.map(give_up);
         }
-        // Puts would wait if a site took their headroom, so the cleaner first frees more. But the log
-        // that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
-        let floor = supply.reserve + if is_keeping(view) { 0 } else { owed };
-        // An open segment can be closed, but may then turn out to be kept.
-        let surer = gaps_between(|id, state| is_fixed(id, state) || state.writer().is_some(), view);
-        let next = [&surer, &gaps].into_iter().find_map(|gaps| self.next_site(view, gaps, most));
+        // Puts would wait if a site took their headroom, so the cleaner first frees more.
+        let floor = Self::urgent_floor(supply, view).unwrap_or(supply.reserve + owed);
+        let next = self.next_site(view, &gaps, most);
         let begun = next.and_then(|(server, range)| {
             Some((server, affordable_part(server, range, floor..supply.free, view)?))
         });
         let (server, range) = begun.or_else(|| self.finish_site(floor..supply.free, view))?;
         Some(Step::SetSite { server, range })
+    }
+
+    /// How far sites and their victims may take the free space, if they go before puts. Each put adds to the log
+    /// that a stale table keeps, which takes the room for good, so a wait is then the lesser harm.
+    pub fn urgent_floor(supply: Supply, view: View) -> Option<u64> {
+        is_keeping(view).then_some(supply.kept)
     }
 
     /// The whole of a site of which only the upper part is set aside, if the `headroom` allows that.

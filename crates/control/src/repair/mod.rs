@@ -14,7 +14,7 @@ use hotshard_map::{Map, Mark, Segment, Space};
 use crate::command::Step;
 use crate::leader::{Reports, ServerWatch, View};
 use crate::pool::{Supply, usable};
-use crate::state::{Homes, Kind, staying_replica};
+use crate::state::{Homes, Kind};
 use backlog::Backlog;
 use copiers::Copiers;
 
@@ -44,12 +44,16 @@ impl Repairer {
     ) {
         steps.extend(self.copiers.relieve(view, reports));
         self.backlog.follow(view, overdue(view, servers).map(|(homes, _)| homes).collect());
-        if self.backlog.is_empty() {
-            return;
-        }
+        // Every put adds to the kept log until the tables have their sites, so those go before puts and other twins.
+        let mut in_sites = kept_in_sites(view).peekable();
+        let (segments, least): (&mut dyn Iterator<Item = SegmentId>, _) = match in_sites.peek() {
+            Some(_) => (&mut in_sites, least.min(view.state.supply().deep)),
+            None if self.backlog.is_empty() => return,
+            None => (&mut self.backlog, least),
+        };
         let mut has_room = BTreeMap::new();
-        let segments = self.backlog.by_ref().filter(|id| {
-            staying_replica(*id, view.map).is_some_and(|beside| {
+        let segments = segments.filter(|id| {
+            view.state.staying_replica(*id).is_some_and(|beside| {
                 let look = || view.state.pool.has_room_for_twin(view.map, beside.server, least);
                 *has_room.entry(beside.server).or_insert_with(look)
             })
@@ -60,6 +64,16 @@ impl Repairer {
         let orders = Vec::from_iter(vacancies.zip(segments).map(|(copier, id)| (id, copier)));
         steps.extend((!orders.is_empty()).then_some(Step::BeginTwins { orders, least }));
     }
+}
+
+/// The kept segments that are in the way of a table, and have no twin yet.
+fn kept_in_sites(view: View) -> impl Iterator<Item = SegmentId> {
+    let state = &view.shared.state;
+    let has_sites = state.pool.arenas.values().any(|arena| !arena.site.range.is_empty());
+    state.kept_segments().take_while(move |_| has_sites).filter(move |&id| {
+        state.map.segment(id).is_some_and(|row| state.is_kept_in_site(row))
+            && state.staying_replica(id).is_some()
+    })
 }
 
 /// How many may be under way, if they must leave `least` segments free.

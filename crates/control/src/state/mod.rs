@@ -44,7 +44,6 @@ pub(crate) use segments::Round;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
 use stale::Keeping;
-pub(crate) use twins::staying_replica;
 
 /// What the log's entries add up to. A snapshot is [`State::encode`] of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

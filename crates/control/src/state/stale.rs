@@ -115,6 +115,10 @@ impl State {
         );
     }
 
+    pub(crate) fn kept_segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.keeping.segments.iter().copied()
+    }
+
     /// The kept segments of nodes that have not stewarded a table since it fell behind.
     pub(crate) fn kept_in_vain(&self) -> BTreeSet<SegmentId> {
         let stale = Vec::from_iter(self.map.shards.iter().flat_map(|row| &row.tables.stale));

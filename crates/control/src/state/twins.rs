@@ -10,37 +10,47 @@ use hotshard_map::{Change, Extent, FeedChange, Map, Mark, Rules, Segment, Segmen
 use super::{Homes, Kind, State};
 use crate::pool::{Content, usable};
 
-/// The replica that a twin of the segment would join, if the segment can have one now. No batch that
-/// counts is added to a sealed or kept segment, and a victim is about to be freed.
-pub(crate) fn staying_replica(id: SegmentId, map: &Map) -> Option<Extent> {
-    let row = repairable(id, map).filter(|row| can_be_repaired(row, map))?;
-    let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
-    let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
-    best_replica(row, map).filter(|_| is_still && is_free)
-}
-
 /// Release 0.4.0 did not repair the segments that only ledgers need.
 fn repairable(id: SegmentId, map: &Map) -> Option<&Segment> {
     if map.before(Rules::V0_5) { map.segment(id) } else { map.log_segment(id) }
 }
 
-fn can_be_repaired(row: &Segment, map: &Map) -> bool {
-    !map.is_whole(&row.replicas) && Homes::of(&row.replicas).readable(map)
-}
-
-fn best_replica(row: &Segment, map: &Map) -> Option<Extent> {
-    row.replicas.iter().copied().min_by_key(|replica| {
-        let server = &map.servers[&replica.server];
-        (!server.up, server.draining)
-    })
-}
-
 impl State {
+    /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
+    /// counts is added to a sealed or kept segment, and a victim is about to be freed.
+    pub(crate) fn staying_replica(&self, id: SegmentId) -> Option<Extent> {
+        let map = &self.map;
+        let row = repairable(id, map).filter(|row| self.can_be_repaired(row))?;
+        let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
+        let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
+        self.best_replica(row).filter(|_| is_still && is_free)
+    }
+
+    fn can_be_repaired(&self, row: &Segment) -> bool {
+        (!self.map.is_whole(&row.replicas) || self.is_kept_in_site(row))
+            && Homes::of(&row.replicas).readable(&self.map)
+    }
+
+    fn best_replica(&self, row: &Segment) -> Option<Extent> {
+        let moves = self.is_kept_in_site(row);
+        row.replicas.iter().copied().min_by_key(|replica| {
+            let server = &self.map.servers[&replica.server];
+            (!server.up, server.draining, moves && self.pool.is_in_site(replica, &self.map))
+        })
+    }
+
+    /// Whether it is in the way of a table, and only a twin can take it elsewhere.
+    pub(crate) fn is_kept_in_site(&self, row: &Segment) -> bool {
+        matches!(row.state, SegmentState::Kept(_))
+            && row.replicas.iter().any(|replica| self.pool.is_in_site(replica, &self.map))
+            && !self.map.before(Rules::V0_5)
+    }
+
     /// Gives each segment a twin for its copier, where that leaves `least` segments free.
     pub(super) fn begin_twins(&mut self, orders: &[(SegmentId, Incarnation)], least: u64) {
         for &(id, copier) in orders {
             if self.may_propose(copier)
-                && let Some(beside) = staying_replica(id, &self.map)
+                && let Some(beside) = self.staying_replica(id)
                 && let Some(extent) = self.pool.take_twin(&self.map, beside.server, least)
             {
                 let twin = Twin { begun: self.next_version(), extent, copier };
@@ -56,7 +66,7 @@ impl State {
                 continue;
             };
             let row = self.map.log_segment(id).expect("a twin of use has a segment").clone();
-            let stays = best_replica(&row, &self.map).expect("and that has a replica");
+            let stays = self.best_replica(&row).expect("and that has a replica");
             row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_replaced(*it));
             let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
             self.change(Change::Twin(id, None));
@@ -109,8 +119,15 @@ impl State {
     }
 
     fn is_of_use(&self, id: SegmentId, twin: &Twin) -> bool {
-        repairable(id, &self.map).is_some_and(|row| can_be_repaired(row, &self.map))
-            && self.map.servers.get(&twin.extent.server).is_some_and(usable)
+        // One that takes a replica out of a site may lie beside that, and which replica stays can change.
+        let joins = |row: &Segment, stays: Extent| match self.map.is_whole(&row.replicas) {
+            true => self.map.are_apart(stays.server, twin.extent.server),
+            false => stays.server != twin.extent.server,
+        };
+        let row = repairable(id, &self.map).filter(|row| self.can_be_repaired(row));
+        let has_server = self.map.servers.get(&twin.extent.server).is_some_and(usable);
+        has_server
+            && row.is_some_and(|row| self.best_replica(row).is_some_and(|stays| joins(row, stays)))
             && !self.map.is_marked(Mark::Flawed(id))
             && self.may_propose(twin.copier)
     }

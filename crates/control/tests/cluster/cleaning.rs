@@ -428,9 +428,8 @@ fn a_large_table_is_repaired_if_there_is_room_for_its_missing_replica() {
     }
 }
 
-/// A known issue: the log that is kept for stale tables leaves no run for their replicas, and fills the pool.
+/// The log that is kept for stale tables would leave no run for their replicas, and then fill the pool.
 #[test]
-#[should_panic(expected = "puts have stopped")]
 fn fast_puts_go_on_while_the_server_of_large_tables_stays_down() {
     for seed in [3, 6, 7, 13, 17] {
         let mut cluster = mostly_tables(seed, 100);
@@ -444,6 +443,8 @@ fn fast_puts_go_on_while_the_server_of_large_tables_stays_down() {
             cluster.map().globals.space.has_room()
         });
         assert!(has_room_within_a_minute, "puts have stopped in seed {seed}");
+        assert!(cluster.map().shards.iter().all(|row| row.tables.stale.is_empty()), "seed {seed}");
+        cluster.world.records.assert_none_freed(cluster.map());
     }
 }
 

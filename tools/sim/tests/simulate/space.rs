@@ -38,6 +38,21 @@ fn open_segments_make_way_for_the_replica_that_a_large_table_lacks() {
     });
 }
 
+/// The log that the stale tables keep lies among all else. Their server comes back while some are still stale.
+#[test]
+fn kept_segments_make_way_for_the_replica_that_a_large_table_lacks() {
+    assert_reaches(&["kept segments moved for a table", "drafts of one replica"], 4, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (4, 3 + seed as usize % 2, 8);
+        (plan.setup.first_buckets, plan.setup.region_bytes) = (1024, 176 * SEGMENT);
+        (plan.load.most_value_bytes, plan.load.rate, plan.load.span) =
+            (SEGMENT / 4, 3000, 4 * SECOND);
+        let away = cut(Hosts::ALL, Way::Both, 1000 + seed % 4 * 300);
+        plan.scenes = vec![at(2500, Who::AnyServer, &[(0, Who::Subject, away)])];
+        plan
+    });
+}
+
 /// A node without shards is left out and not evicted, so it never confirms its last replies. Meanwhile
 /// the others write the pool over several times.
 #[test]
