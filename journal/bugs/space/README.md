@@ -27,5 +27,6 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [tables-without-a-place](tables-without-a-place.md) | 2027-01-09 | A cluster never formed and did not say why. |
 | [tombstones-take-the-reserve](tombstones-take-the-reserve.md) | 2027-01-09 | Tombstones took the last room, and all writes stopped. |
 | [expired-fields-keep-a-pool-full](expired-fields-keep-a-pool-full.md) | 2027-01-09 | After a server was lost, expired fields kept the pool full. |
+| [kept-log-blocks-tables](kept-log-blocks-tables.md) | 2027-01-10 | Under fast puts, a large table found no room for its repair. Partly open. |
 | [deletes-wait-for-ids](deletes-wait-for-ids.md) | 2027-01-10 | A full pool refused to delete keys whose ids were remembered. |
 | [shortage-taken-for-overload](shortage-taken-for-overload.md) | 2027-01-10 | Puts that had waited for room were refused when it came. |

@@ -448,6 +448,23 @@ fn fast_puts_go_on_while_the_server_of_large_tables_stays_down() {
     }
 }
 
+/// A known issue: puts write the whole pool over three times a second, and the kept log takes the last table's room.
+#[test]
+#[should_panic(expected = "a table stays stale")]
+fn large_tables_are_repaired_before_the_log_of_the_fastest_puts_has_their_room() {
+    for seed in 1..=60 {
+        let mut cluster = mostly_tables(seed, 100);
+        cluster.world.records.put_rate = 10_000.0;
+        cluster.run(ms(20_000));
+        cluster.world.servers[seed as usize % 4].answers = false;
+        let is_repaired = (0..10).any(|_| {
+            cluster.run(ms(2000));
+            cluster.map().shards.iter().all(|row| row.tables.stale.is_empty())
+        });
+        assert!(is_repaired, "a table stays stale in seed {seed}");
+    }
+}
+
 #[test]
 fn status_warns_if_a_large_table_could_not_be_repaired() {
     let mut cluster = mostly_tables(1, 40);
