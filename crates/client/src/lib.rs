@@ -75,6 +75,7 @@ pub use pipeline::Pipeline;
 pub use store::Store;
 #[doc(hidden)]
 pub use {
-    hotshard_format::time::Moment, hotshard_format::write::most_returned, hotshard_node::Account,
-    hotshard_node::Credit, hotshard_node::Version,
+    hotshard_format::glob::Glob, hotshard_format::time::Moment,
+    hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit,
+    hotshard_node::Version,
 };

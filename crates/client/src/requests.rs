@@ -29,6 +29,10 @@ macro_rules! unwrap_done {
 }
 pub(crate) use unwrap_done;
 
+fn steps_of(done: Done) -> Result<Vec<Result<Outcome, Error>>, Error> {
+    Ok(unwrap_done!(done, Write)?.steps().collect())
+}
+
 impl Store {
     /// Reads one key that holds a string. `None` means that it does not exist.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
@@ -210,14 +214,20 @@ impl Store {
         steps: impl IntoIterator<Item = Write>,
     ) -> Pending<Vec<Result<Outcome, Error>>> {
         let write = Write::Atomic(steps.into_iter().collect());
-        self.run_write(key.as_ref(), &write, |done| {
-            Ok(unwrap_done!(done, Write)?.steps().collect())
-        })
+        let convert: Convert<_> = match write.only_reads() {
+            true => |done| steps_of(done).map_err(Error::of_read),
+            false => steps_of,
+        };
+        self.run_write(key.as_ref(), &write, convert)
     }
 
     /// Applies any [`Write`] to a key, at most once.
     pub fn write(&self, key: impl AsRef<[u8]>, write: Write) -> Pending<Outcome> {
-        self.run_write(key.as_ref(), &write, |done| unwrap_done!(done, Write))
+        let convert: Convert<_> = match write.only_reads() {
+            true => |done| unwrap_done!(done, Write).map_err(Error::of_read),
+            false => |done| unwrap_done!(done, Write),
+        };
+        self.run_write(key.as_ref(), &write, convert)
     }
 
     /// Lists about `count` keys with their values. Start with cursor zero, and go on with each

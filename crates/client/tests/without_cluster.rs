@@ -264,6 +264,8 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
     assert_eq!(Vec::from_iter(found.answers()), [LATE; 3]);
     assert_eq!(found.key(2), 2usize.to_le_bytes());
     assert_eq!(store.put("k", "v").wait(), Err(Error::Unknown));
+    assert_eq!(store.write("k", Write::Inspect).wait(), Err(Error::TryAgain));
+    assert_eq!(store.atomically("k", [Write::Inspect]).wait(), Err(Error::TryAgain));
     assert_eq!(store.get("k").wait(), Err(Error::TryAgain));
     assert!(!store.leave(SHORT));
 }

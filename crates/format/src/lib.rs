@@ -9,6 +9,7 @@ pub mod feed;
 pub mod fields;
 pub mod footer;
 pub mod former;
+pub mod glob;
 pub mod ids;
 pub mod lateness;
 pub mod layout;

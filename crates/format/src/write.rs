@@ -136,6 +136,14 @@ pub enum Outline {
     FieldLength(#[serde(with = "serde_bytes")] Vec<u8>),
     Names,
     Values,
+    /// The names and expiries of these fields.
+    Times(FieldsBuf),
+    /// The fields whose names match a [pattern](crate::glob).
+    Matching {
+        #[serde(with = "serde_bytes")]
+        pattern: Vec<u8>,
+        with_values: bool,
+    },
 }
 
 /// Refuses a list inside a list before it is read. A short frame of those would use up the stack.
@@ -195,6 +203,7 @@ impl Write {
                 | Self::GetFields(_)
                 | Self::GetAndExpireFields { .. }
                 | Self::Outline(Outline::Names | Outline::Values)
+                | Self::Outline(Outline::Times(_) | Outline::Matching { .. })
         )
     }
 
@@ -294,9 +303,11 @@ impl Write {
             | Self::ExpireFields { names: fields, .. }
             | Self::GetAndExpireFields { names: fields, .. }
             | Self::DeleteFields(fields)
+            | Self::Outline(Outline::Times(fields))
             | Self::GetFields(fields) => [encoded(fields), 0],
             Self::IncrementFloat(bytes)
             | Self::IncrementField { name: bytes, .. }
+            | Self::Outline(Outline::Matching { pattern: bytes, .. })
             | Self::Outline(Outline::HasField(bytes) | Outline::FieldLength(bytes)) => {
                 [bytes.len(), 0]
             }

@@ -235,7 +235,11 @@ impl<'a, H: Host> Lookup<'a, H> {
             return self.batch.answer(self.host, part, record);
         }
         (large == 0 || self.means.parcels.bytes + large <= self.means.window).then_some(())?;
-        if lookups.reserve(part, length) { self.read_record(at, length) } else { Some(()) }
+        if lookups.reserve_record(part, length, is_only) {
+            self.read_record(at, length)
+        } else {
+            Some(())
+        }
     }
 
     #[inline(always)]

@@ -25,7 +25,6 @@ mod connection;
 mod delivery;
 mod driving;
 mod event_loop;
-mod glob;
 mod input;
 mod limits;
 mod listener;

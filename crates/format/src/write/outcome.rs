@@ -122,3 +122,11 @@ pub enum Error {
     #[error("value is NaN or Infinity")]
     InfiniteAmount,
 }
+
+impl Error {
+    /// The error for a request that changes nothing, and so leaves nothing in doubt.
+    #[doc(hidden)]
+    pub fn of_read(self) -> Self {
+        if self == Self::Unknown { Self::TryAgain } else { self }
+    }
+}

@@ -122,11 +122,12 @@ impl Origin {
     ) {
         slots.sort_by_key(|slot| !slot.is_lost());
         let largest = slots.iter().map(|slot| slot.size()).max().unwrap_or_default();
+        let are_plain = slots.iter().all(|slot| slot.proof().is_some());
         let Some(slot) = slots.pop() else { return self.answer(request, Answer::Absent) };
         if !slots.is_empty() {
             // A key that is put off must say how much room would do for all its candidates.
             let Some((lookups, part)) = self.open(request) else { return };
-            if !lookups.reserve(part, largest) {
+            if !lookups.reserve_record(part, largest, are_plain) {
                 if lookups.unanswered() == 0 {
                     self.all_answered(request);
                 }
@@ -152,7 +153,7 @@ impl Origin {
             let why = if slot.is_awaited() { ctx.why_awaited(shard) } else { Unreadable::Lost };
             return self.unreadable(ctx, request, why);
         }
-        if !lookups.reserve(part, slot.size()) {
+        if !lookups.reserve_record(part, slot.size(), slot.proof().is_some()) {
             if lookups.unanswered() == 0 {
                 self.all_answered(request);
             }
@@ -242,7 +243,10 @@ impl Origin {
     /// Takes in the steward's view of a key that seemed to have expired.
     pub(super) fn inspected(&mut self, request: RequestId, result: Result<Outcome, Error>) {
         let Some((lookups, part)) = self.open(request) else { return };
-        lookups.set_content(part, result.as_ref().map(Outcome::inspected).map_err(|error| *error));
+        lookups.set_content(
+            part,
+            result.as_ref().map(Outcome::inspected).map_err(|error| error.of_read()),
+        );
         if lookups.unanswered() == 0 {
             self.all_answered(request);
         }

@@ -2,8 +2,14 @@
 
 use std::sync::Arc;
 
+use hotshard_format::MAX_STEPS;
+use hotshard_format::seen::Seen;
+
 use super::{Allowance, Lookups, State};
 use crate::credit::{Account, Loan};
+
+/// The ids of the longest list, and room for the few that a record keeps beside them.
+const MOST_ID_BYTES: u32 = ((MAX_STEPS + 4) * size_of::<Seen>()) as u32;
 
 impl Lookups {
     /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
@@ -82,6 +88,19 @@ impl Lookups {
             State::PutOff(bytes) => Some(u32::from_ne_bytes(bytes) as usize),
             _ => None,
         }
+    }
+
+    /// As [`reserve`](Self::reserve). Unless a record is known to be plain, much of it may be ids, which do
+    /// not count. Its value is then measured when it comes.
+    #[doc(hidden)]
+    #[inline]
+    pub fn reserve_record(&mut self, index: usize, bytes: u32, is_plain: bool) -> bool {
+        let least = if is_plain { bytes } else { bytes.saturating_sub(MOST_ID_BYTES) };
+        let fits = self.reserve(index, least);
+        if !fits {
+            self.items[index].state = State::PutOff(bytes.to_ne_bytes());
+        }
+        fits
     }
 
     /// Sets room aside for a record before it is read, or else puts its key off and returns false.

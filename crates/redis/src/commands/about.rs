@@ -3,13 +3,12 @@
 use std::fmt::Write;
 use std::time::{Duration, SystemTime};
 
-use hotshard_client::{Job, Moment};
+use hotshard_client::{Glob, Job, Moment};
 
 use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, Roster, bad_subcommand, help, is, lowercase};
 use crate::census::Census;
 use crate::config::Password;
-use crate::glob::Glob;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
 use crate::stats::Stats;

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use hotshard_client::{Job, Kind, MAX_KEY, REQUEST_LIMIT, less_hand_back};
+use hotshard_client::{Glob, Job, Kind, MAX_KEY, REQUEST_LIMIT, less_hand_back};
 
 use super::{Context, Handled, Refusal, SYNTAX, hashes, integer, lowercase, quoted};
-use crate::glob::Glob;
 use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
 use crate::schedule::Due;

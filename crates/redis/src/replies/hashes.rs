@@ -3,12 +3,11 @@
 use std::borrow::Cow;
 
 use foldhash::HashSet;
-use hotshard_client::{Field, Fields, FieldsBuf, MAX_VALUE, Outline, UnixMillis, Write};
+use hotshard_client::{Field, Fields, FieldsBuf, Glob, MAX_VALUE, Outline, UnixMillis, Write};
 
 use super::Failure;
 use super::shape::show_expiry;
 use crate::commands::Time;
-use crate::glob::Glob;
 use crate::resp::Encoder;
 
 /// The most bytes of values in the reply to one `HMGET`, which can name a field again and again.
@@ -99,11 +98,14 @@ impl HashView {
             Self::Names
             | Self::Refused(..)
             | Self::RefusedPage(_)
-            | Self::Page { with_values: false, .. } => Outline::Names,
+            | Self::Page { pattern: None, with_values: false } => Outline::Names,
+            Self::Page { pattern: Some(pattern), with_values } => {
+                Outline::Matching { pattern: pattern.clone(), with_values: *with_values }
+            }
             Self::Values => Outline::Values,
             Self::Field(name) => return Write::GetFields(FieldsBuf::names([name])),
             Self::Fields(names) => return Write::GetFields(names.encoded.clone()),
-            Self::Times(names, _) => return Write::GetFields(names.encoded.clone()),
+            Self::Times(names, _) => Outline::Times(names.encoded.clone()),
             Self::All | Self::Page { .. } => return Write::Inspect,
         })
     }

@@ -148,7 +148,6 @@ impl Replies {
     /// Takes the result of a write, or of a read that ran as [a step](View::step).
     fn take_outcome(&mut self, result: &Result<Outcome, Error>, wall: impl Fn() -> UnixMillis) {
         self.add(|shape, out| match (shape, result) {
-            (Shape::Read(_), Err(Error::Unknown)) => Err(Error::TryAgain.into()),
             (Shape::Read(view), _) if !view.is_number() => {
                 let found = found_by(result);
                 view.part(found, found.ok().flatten().map_or(0, |it| it.value.len()), wall, out)

@@ -1,12 +1,11 @@
 //! What each kind of reply makes of one result.
 
 use hotshard_client::{
-    Content, Error, Fields, Kind, MAX_KEY, Outcome, Outline, Page, Retimed, UnixMillis, Write,
+    Content, Error, Fields, Glob, Kind, MAX_KEY, Outcome, Outline, Page, Retimed, UnixMillis, Write,
 };
 
 use super::{Failure, HashView, Names, Reply, error_code};
 use crate::commands::Time;
-use crate::glob::Glob;
 use crate::resp::Encoder;
 use crate::schedule::Found;
 

@@ -117,6 +117,7 @@ enum Work {
         hash: u64,
         group: Vec<Place>,
         alone: bool,
+        only_reads: bool,
         /// It may return more than was expected, so it runs with room for the most that it can.
         is_large: bool,
         /// The first place of its command, if that has several writes.
@@ -264,6 +265,7 @@ impl Schedule {
             hash,
             group: Vec::new(),
             alone: false,
+            only_reads: write.only_reads(),
             is_large: false,
             command: None,
             in_doubt: taken + REQUEST_LIMIT,
@@ -462,7 +464,12 @@ impl Schedule {
         self.ready.push(Reverse(place));
     }
 
-    fn finish(&mut self, place: Place, done: Done) {
+    fn finish(&mut self, place: Place, mut done: Done) {
+        if let Done::Write(Err(error)) = &mut done
+            && let Work::Write { only_reads: true, .. } = self.peek(place).work
+        {
+            *error = error.of_read();
+        }
         let (returned, applied) = match &done {
             Done::Write(Ok(outcome)) => (outcome.old.as_ref().map_or(0, Vec::len), outcome.applied),
             _ => (0, false),

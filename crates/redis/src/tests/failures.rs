@@ -184,3 +184,13 @@ fn commands_run_although_their_client_has_left() {
     rig.until(|rig| rig.state().keys.get(b"b".as_slice()).is_some_and(|count| count == b"200"));
     rig.until(|rig| rig.server.stats().accepted == 2 && rig.server.stats().clients == 0);
 }
+
+#[test]
+fn a_transaction_that_only_reads_is_never_unknown() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    for (last, expected) in [("TTL", "TRYAGAIN"), ("INCR", "UNKNOWN")] {
+        client.send(format!("MULTI\nGET unknown\n{last} unknown\nEXEC\n"));
+        assert_eq!(code(&client.replies(4)[3]), expected);
+    }
+}

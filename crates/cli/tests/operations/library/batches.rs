@@ -41,7 +41,6 @@ fn a_batch_is_tried_again_and_takes_nothing_to_another_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "its ids were counted")]
 fn an_allowance_counts_values_and_not_their_ids() {
     let local = Local::start();
     let store = local.embed();
@@ -52,12 +51,14 @@ fn an_allowance_counts_values_and_not_their_ids() {
         (0..20).for_each(|id| _ = store.spend_once(key, 1, id.to_string()).wait().unwrap());
     }
     // Only a node that reads the pool by itself counts them, which a new one does not do at once.
-    crate::support::eventually("a budget is put off", || {
+    crate::support::eventually("the node reads the pool", || {
         batch.clear();
         budgets.iter().for_each(|key| batch.push(key.as_bytes()).unwrap());
         batch.allow(2048);
         batch = store.look_up(std::mem::take(&mut batch), Duration::from_secs(2)).wait().unwrap();
-        (0..batch.len()).any(|at| batch.put_off(at).is_some())
+        assert!((0..batch.len()).all(|at| batch.put_off(at).is_none()), "its ids were counted");
+        let counters = store.status().counters;
+        counters.lookups_direct + counters.lookups_owner + counters.lookups_local >= 1000
     });
-    assert!((0..batch.len()).all(|at| batch.content(at).is_ok()), "its ids were counted");
+    assert!((0..batch.len()).all(|at| batch.content(at).is_ok()));
 }

@@ -91,6 +91,7 @@ impl Scanning {
     }
 
     pub fn failed(&self, error: Error) -> Done {
+        let error = error.of_read();
         if self.wanted == 0 { Done::Count(Err(error)) } else { Done::Scan(Err(error)) }
     }
 

@@ -1,11 +1,13 @@
 //! What the writes to fields do. A hash that they leave empty is removed by their caller.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
 use hotshard_format::feed::Op;
 use hotshard_format::fields::{Field, Fields, FieldsBuf, is_same_name};
+use hotshard_format::glob::Glob;
 use hotshard_format::record::Kind;
 use hotshard_format::time::{NotBehind, UnixMillis};
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
@@ -16,6 +18,9 @@ use super::{State, TABLE_WORK, Terms, float, resolve};
 
 /// A field's next value and expiry time.
 type Changed<'a> = (Cow<'a, [u8]>, Option<UnixMillis>);
+
+/// A step of a pattern over one byte takes about as long as copying this many. Each of its elements takes up to 256 steps to prepare.
+const MATCH_WORK: usize = 16;
 
 impl State<'_> {
     /// The key's fields, of which an absent key has none.
@@ -72,6 +77,20 @@ impl State<'_> {
             Outline::FieldLength(name) => self.table()?.get(name).map_or(0, |it| it.value.len()),
             Outline::Names | Outline::Values => {
                 out.old = Some(self.table()?.half(*outline == Outline::Names));
+                0
+            }
+            Outline::Times(names) => {
+                out.old = Some(self.table()?.times(names.fields()));
+                0
+            }
+            Outline::Matching { pattern, with_values } => {
+                let (glob, tried) = (Glob::new(pattern, usize::MAX), Cell::new(0));
+                let matches = |name: &[u8]| {
+                    tried.set(tried.get() + name.len() + 1);
+                    glob.as_ref().is_some_and(|glob| glob.matches(name))
+                };
+                out.old = Some(self.table()?.filter(matches, *with_values));
+                self.work += MATCH_WORK * (Glob::cost(pattern) * tried.get() + 256 * pattern.len());
                 0
             }
         } as i64;

@@ -295,10 +295,29 @@ impl Table {
 
     /// Those of the named fields that exist, encoded as a hash.
     pub fn select(&mut self, names: Fields<'_>) -> Vec<u8> {
+        let places = self.places_of(names);
+        self.list.encode(places.into_iter(), FieldsBuf::new())
+    }
+
+    /// The fields whose names pass `test`.
+    pub fn filter(&self, test: impl Fn(&[u8]) -> bool, with_values: bool) -> Vec<u8> {
+        let fields = self.list.places().map(|place| self.at(place)).filter(|it| test(it.name));
+        let pairs = fields.map(|it| (it.name, if with_values { it.value } else { &[] }));
+        FieldsBuf::from_iter(pairs).into_bytes()
+    }
+
+    /// Those of the named fields that exist, with no values.
+    pub fn times(&mut self, names: Fields<'_>) -> Vec<u8> {
+        let places = self.places_of(names).into_iter();
+        FieldsBuf::from_iter(places.map(|place| Field { value: &[], ..self.at(place) }))
+            .into_bytes()
+    }
+
+    fn places_of(&mut self, names: Fields<'_>) -> Vec<u32> {
         let mut places = Vec::from_iter(names.iter().filter_map(|(name, _)| self.find(name)));
         places.sort_unstable();
         places.dedup();
-        self.list.encode(places.into_iter(), FieldsBuf::new())
+        places
     }
 
     /// The fields with only their `names`, or else only their values.

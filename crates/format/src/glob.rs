@@ -116,9 +116,7 @@ fn range(bytes: RangeInclusive<u8>) -> Bytes {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use hotshard_client::moment;
+    use std::time::{Duration, Instant};
 
     use super::Glob;
 
@@ -156,10 +154,10 @@ mod tests {
 
     #[test]
     fn a_page_of_the_longest_keys_takes_a_fraction_of_a_request_with_the_worst_pattern() {
-        let (pattern, began) = (format!("*{}b*", "a".repeat(2000)), moment());
+        let (pattern, began) = (format!("*{}b*", "a".repeat(2000)), Instant::now());
         let glob = Glob::new(pattern.as_bytes(), 4096).unwrap();
         assert!((0..1000).all(|_| !glob.matches(std::hint::black_box(&[b'a'; 4096]))));
-        assert!(moment() - began < Duration::from_secs(2), "{:?}", moment() - began);
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
     }
 
     #[test]
