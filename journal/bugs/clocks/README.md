@@ -21,3 +21,4 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [witnesses-frozen-with-the-steward](witnesses-frozen-with-the-steward.md) | 2027-01-08 | A steward that was frozen with its witnesses applied writes after `UNKNOWN`. Replaced by [one-running-clock](../../design/clocks/one-running-clock.md). |
 | [writes-outlast-a-suspend](writes-outlast-a-suspend.md) | 2027-01-09 | The Redis port kept time on a clock that stops in a suspend, so writes applied seconds late. |
 | [writes-outlast-a-freeze](writes-outlast-a-freeze.md) | 2027-01-09 | A frozen node applied the commands that lay in its sockets. |
+| [old-writes-after-a-rejoin](old-writes-after-a-rejoin.md) | 2027-01-10 | A frozen node that joined again applied old writes before it had found its freeze. |

@@ -101,13 +101,14 @@ impl MissedTime {
         self.freezes.iter().filter(|(known, _)| *known >= made).map(|(_, length)| *length).sum()
     }
 
-    /// Whether every freeze up to `moment` has been noticed. If not, the servers' clocks are soon read.
+    /// Whether every freeze up to `moment` has been noticed, even one that took the coordinators too.
+    /// If not, the servers' clocks are soon read.
     #[inline]
     pub fn check_until(&mut self, moment: Moment) -> bool {
         if self.watched < moment {
             self.watching = Every::default();
         }
-        moment <= self.known_until()
+        moment <= self.known_until().min(self.shown_by_pool())
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -286,6 +287,16 @@ mod tests {
         }
         let stamp = |deadline| steward.date(missed.shown_deadline(at(deadline))).0.stamp;
         assert_eq!([2800, 2950, 3050, 3200].map(stamp), [0, 1900, 2000, 2150].map(at));
+    }
+
+    #[test]
+    fn a_coordinator_alone_cannot_rule_a_freeze_out() {
+        let mut missed = MissedTime::default();
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        missed.heard(SECOND, at(200), [at(200), at(200)]);
+        assert!(!missed.check_until(at(150)));
+        missed.heard(FIRST, at(210), [at(210), at(210)]);
+        assert!(missed.check_until(at(150)));
     }
 
     #[test]

@@ -49,11 +49,16 @@ pub struct ReadLeases {
     pub held: Leases,
     /// How much more the peer's clock has lately advanced than ours allows.
     gained: Duration,
-    /// When that last became too much. Its frames were held up, or this node was frozen.
+    /// When that last became too much: its frames were held up, or this node was frozen.
+    /// Up to the first frame there is nothing to compare with, so a freeze may lie just before that too.
     pub outran_at: Moment,
 }
 
 impl ReadLeases {
+    pub fn new(now: Moment) -> Self {
+        Self { outran_at: now, ..Self::default() }
+    }
+
     /// The peer's clock in its latest frame, and the least that it shows by `now`; or zeros.
     pub fn peers_clock(&self, now: Moment) -> [Moment; 2] {
         let Ask { theirs, came, .. } = self.latest;
@@ -108,7 +113,9 @@ impl ReadLeases {
         if theirs <= self.latest.theirs {
             return false;
         }
-        if self.latest.theirs != Moment::default() {
+        if self.latest.theirs == Moment::default() {
+            self.outran_at = now;
+        } else {
             let allowed = plus_drift(now - self.latest.came);
             self.gained = (self.gained + (theirs - self.latest.theirs)).saturating_sub(allowed);
             if self.gained > HARMLESS_FREEZE {
@@ -185,6 +192,15 @@ mod tests {
             give(&mut leases, millis, 0);
         }
         assert!(leases.noted.len() <= 81);
+    }
+
+    #[test]
+    fn a_freeze_may_lie_before_a_session_or_its_first_frame() {
+        let mut leases = ReadLeases::new(at(100));
+        assert_eq!(leases.outran_at, at(100));
+        ask(&mut leases, 5000, 120);
+        ask(&mut leases, 5010, 130);
+        assert_eq!(leases.outran_at, at(120));
     }
 
     #[test]

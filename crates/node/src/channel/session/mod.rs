@@ -138,7 +138,8 @@ struct Next {
 impl Session {
     pub fn new(peer: Peer, now: Moment) -> Self {
         let (due, lost_at) = (Moment::NEVER, Moment::NEVER);
-        Self { peer, full: FRAME_BYTES, due, lost_at, last_heard: now, ..Self::default() }
+        let leases = ReadLeases::new(now);
+        Self { peer, full: FRAME_BYTES, due, lost_at, last_heard: now, leases, ..Self::default() }
     }
 
     /// The number of the frame that the next message is likely to go into, or else of the one before.
