@@ -156,6 +156,11 @@ fn a_transaction_is_charged_only_for_what_it_shows_of_large_values() {
         ("HKEYS values", both(["b", "a"])),
         ("HKEYS absent", Value::Array(Vec::new())),
         ("HVALS names", both(["2", "1"])),
+        ("HTTL values FIELDS 2 b c", Value::Array(vec![Value::Int(-1), Value::Int(-2)])),
+        (
+            "HSCAN values 0 MATCH a",
+            Value::Array(vec![Value::BulkString("0".into()), both(["a", "1"])]),
+        ),
     ] {
         let (mut transaction, words) = (redis::pipe(), Vec::from_iter(command.split(' ')));
         (0..100).for_each(|_| _ = transaction.atomic().cmd(words[0]).arg(&words[1..]));

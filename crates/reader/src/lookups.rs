@@ -321,10 +321,8 @@ impl Lookups {
             rare.copied.clear();
         }
         for item in &mut self.items {
-            let is_final = !matches!(
-                item.state,
-                State::Open(_) | State::PutOff(_) | State::Failed(Error::TryAgain)
-            );
+            let is_final =
+                !matches!(item.state, State::Open(_) | State::PutOff(_) | State::Failed(_));
             if !(is_final && keeps_answers) {
                 (item.fingerprint, item.state) = (Fingerprint(0), State::Open(Asked::default()));
             }
@@ -578,6 +576,17 @@ mod tests {
         lookups.take_back(0);
         lookups.set(0, answer);
         assert_eq!((lookups.answer(0), lookups.held()), (answer, 1 + LARGE));
+    }
+
+    #[test]
+    fn a_key_that_was_lost_is_tried_again() {
+        let mut lookups = Lookups::new();
+        (0..2).for_each(|key| lookups.push(&[key]).unwrap());
+        lookups.begin(1);
+        lookups.set(0, Answer::Unavailable(Error::DataLoss));
+        lookups.set(1, Answer::Absent);
+        lookups.begin(1);
+        assert!(lookups.is_open(0) && !lookups.is_open(1));
     }
 
     #[test]

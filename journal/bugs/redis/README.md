@@ -24,3 +24,5 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [stop-waits-twice](stop-waits-twice.md) | 2027-01-09 | A stop waited twice for a client that did not read. |
 | [full-tls-port-gives-no-reason](full-tls-port-gives-no-reason.md) | 2027-01-09 | A full TLS port closed clients with no reason. |
 | [late-write-after-short-pause](late-write-after-short-pause.md) | 2027-01-10 | A write that a proxy held back applied late after a pause of 1 s. |
+| [reads-end-as-unknown](reads-end-as-unknown.md) | 2027-01-10 | A transaction that only read could end as `UNKNOWN`. |
+| [small-transactions-refused](small-transactions-refused.md) | 2027-01-10 | `EXEC` refused two `HTTL`s or `HSCAN`s of a long hash. |
