@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use hotshard_client::{Condition, Expiry, Fields, Kind, REMEMBER_IDS_FOR, Write};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Ids, Last, Present, Saved, Value};
-use hotshard_map::{Guard, RestoreStep, Run};
+use hotshard_map::{Feed, Guard, RestoreStep, Run};
 use serde::Serialize;
 
 use self::checks::Checks;
@@ -38,7 +38,7 @@ pub struct Args {
     /// Store the ledger's values although they may be out of date, which can undo spends and deletes
     #[arg(long)]
     stale: bool,
-    /// The nodes' setting of that name. It is needed only for changes that release 0.4.0 stored
+    /// The nodes' setting of that name. It is needed only if it was longer when the changes were made
     #[arg(long, value_name = "SECONDS", default_value_t = REMEMBER_IDS_FOR.as_secs() as u32)]
     remember_ids: u32,
     #[command(flatten)]
@@ -58,6 +58,8 @@ struct Summary {
     left_absent: u64,
     /// Those that may lack some ids.
     lacking_ids: u64,
+    /// The lost ones whose last changes the ledger may lack.
+    doubtful: u64,
     ids: u64,
     last_change_ms: Option<u64>,
 }
@@ -70,19 +72,23 @@ pub fn run(mut args: Args) -> Result<()> {
     let present = Present::of(&outset.status)
         .context("the cluster has lost data; run `hotshard accept-loss`, and then this again")?;
     let checks = Checks { args: &args, store: &guests.0[0], present };
-    let Some(run) = begin(&checks, &outset, saved).context("nothing was restored")? else {
+    let Some((run, doubtful)) = begin(&checks, &outset, saved).context("nothing was restored")?
+    else {
         return args
             .output
             .report(&Summary::default(), "No key of this ledger waits for a restore.".to_owned());
     };
     let summary = store(&checks, run)
-        .and_then(|summary| take(&checks, &outset, RestoreStep::End(run), run).map(|()| summary))
+        .and_then(|summary| {
+            take(&checks, &outset, RestoreStep::End(run), run)
+                .map(|()| Summary { doubtful, ..summary })
+        })
         .context("the restore is incomplete; it is safe to run it again")?;
     args.output.report(&summary, summary.text())
 }
 
-/// Returns the run's id, unless there is nothing to do.
-fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u64>> {
+/// Returns the run's id and the number of doubtful keys, unless there is nothing to do.
+fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u64, u64)>> {
     let map = checks.map(outset.status.map_version)?;
     ensure!(map.last_forfeit == outset.status.era_began, OVERTAKEN);
     let Some(guard) = checks.guard(&saved, &map)? else {
@@ -101,6 +107,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
     if is_stricter {
         checks.expect_ledger(&map)?;
     }
+    let doubtful = checks.count_doubtful(restores.guarded)?;
     let id = u64::from_le_bytes(hotshard_link::random()) | 1;
     let overrules = guard == Guard::Replaced
         && restores
@@ -111,7 +118,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<u6
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
     }
-    Ok(Some(id))
+    Ok(Some((id, doubtful)))
 }
 
 /// Has the map take the step, and waits until every node knows of that.
@@ -128,7 +135,8 @@ fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Re
 
 fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
-    let restores = checks.map(MapVersion(1))?.feed.restores;
+    let Feed { restores, ids_span, .. } = checks.map(MapVersion(1))?.feed;
+    let span = ids_span.max(Duration::from_secs(args.remember_ids.into()));
     let overrules = restores.run(run).context(OVERTAKEN)?.overrules;
     let (mut saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
     if overrules {
@@ -137,18 +145,17 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
-    let time =
-        saved.each(present, Duration::from_secs(args.remember_ids.into()), |key, last, ids| {
-            unknown.remove(key);
-            let value = match last {
-                Last::Earlier(value) => Some(value),
-                Last::GivenUp(value) => Some(args.stale.then_some(value)),
-                // Its value stays the other folder's, and so do its ids.
-                Last::Present if overrules => return Ok(()),
-                Last::Present => None,
-            };
-            sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
-        })?;
+    let time = saved.each(present, span, |key, last, ids| {
+        unknown.remove(key);
+        let value = match last {
+            Last::Earlier(value) => Some(value),
+            Last::GivenUp(value) => Some(args.stale.then_some(value)),
+            // Its value stays the other folder's, and so do its ids.
+            Last::Present if overrules => return Ok(()),
+            Last::Present => None,
+        };
+        sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
+    })?;
     unknown
         .keys()
         .try_for_each(|key| sender.add(key, Ids::default(), Some(last_step(None, true))))?;
@@ -168,11 +175,12 @@ fn last_step(value: Option<Value>, replaces: bool) -> Write {
 
 impl Summary {
     fn text(&self) -> String {
-        let Self { restored, deleted, kept, left_absent, lacking_ids, ids, .. } = self;
+        let Self { restored, deleted, kept, left_absent, lacking_ids, doubtful, ids, .. } = self;
         let [restored, ids, deleted] = [(restored, "key"), (ids, "id"), (deleted, "delete")]
             .map(|(&count, noun)| plural(count, noun));
         let mut text = format!("Restored {restored}, {ids} and {deleted}.");
         for (&count, what) in [
+            (doubtful, "may lack their last changes, since their stewards ended with the loss"),
             (kept, "kept their live values"),
             (left_absent, "stay absent, since they were deleted or expired after the loss"),
             (

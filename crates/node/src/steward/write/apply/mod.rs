@@ -173,6 +173,11 @@ impl<'a> State<'a> {
         self.value.as_ref().map_or(0, Value::len)
     }
 
+    /// Whether the key is absent, and needs a record all the same.
+    pub fn is_tombstone(&self) -> bool {
+        self.value.is_none() && self.record(&[]).is_some()
+    }
+
     /// A copy to go back to, or to try writes on.
     fn draft(&mut self) -> Self {
         let each = if let Some(Value::Table(_)) = self.value { TABLE_WORK } else { 1 };
@@ -265,7 +270,8 @@ impl<'a> State<'a> {
                 self.ids.push(Seen::new(id, used, &part, terms.until));
             }
         }
-        if let (Some((note, ids)), Some(notes)) = (note, &mut self.notes) {
+        if let (Some((mut note, ids)), Some(notes)) = (note, &mut self.notes) {
+            note.has_ids = ids > 0 || !self.ids.chunks().numbers().is_empty();
             let has_fields = || self.value.as_ref().is_some_and(|it| it.len() > 0);
             let expires = self.expires.filter(|_| self.kind != Kind::Hash || has_fields());
             self.changed |= notes.end(note, &result, expires, &self.ids.list()[ids..]);
