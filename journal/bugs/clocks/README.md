@@ -22,3 +22,4 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [writes-outlast-a-suspend](writes-outlast-a-suspend.md) | 2027-01-09 | The Redis port kept time on a clock that stops in a suspend, so writes applied seconds late. |
 | [writes-outlast-a-freeze](writes-outlast-a-freeze.md) | 2027-01-09 | A frozen node applied the commands that lay in its sockets. |
 | [old-writes-after-a-rejoin](old-writes-after-a-rejoin.md) | 2027-01-10 | A frozen node that joined again applied old writes before it had found its freeze. |
+| [freeze-taken-for-drift](freeze-taken-for-drift.md) | 2027-01-10 | A freeze at the end of a long cut was taken for drift, and old writes applied. |

@@ -205,7 +205,8 @@ impl MissedTime {
             return None;
         }
         let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
-        self.freezes.extend((!is_drift).then_some((Moment::NEVER, missed)));
+        // What drift explains may be a freeze all the same, so only the wall clock is spared.
+        self.freezes.push_back((Moment::NEVER, missed));
         Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
     }
 
@@ -314,6 +315,7 @@ mod tests {
         missed.heard(FIRST, at(100), [at(100), at(100)]);
         let stop = missed.heard(FIRST, at(16_300), [at(15_100), at(15_100)]).unwrap();
         assert_eq!((missed.total(), stop.frozen), (Duration::from_millis(1200), Duration::ZERO));
+        assert_eq!(missed.frozen_since(at(15_100)), stop.missed, "writes must allow for one");
         let stop = missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]).unwrap();
         assert_eq!(stop.frozen, Duration::from_secs(1));
     }

@@ -83,8 +83,8 @@ impl Node {
     pub(super) fn clock_heard(&mut self, witness: Witness, clock: Moment, asked: Moment) {
         let ctx = &mut self.ctx;
         if let Some(stop) = ctx.missed.heard(witness, clock, [asked, ctx.now]) {
-            tracing::warn!(missed = ?stop.frozen, "this host's clock may have stood still");
-            self.mirror.add_freeze(stop.frozen);
+            tracing::warn!(missed = ?stop.missed, "this host's clock may have stood still");
+            self.mirror.add_freeze(stop.missed);
             self.wall_clocks.stood_still(stop, ctx.now);
             self.doubt_lease();
         }
