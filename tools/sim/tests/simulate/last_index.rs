@@ -178,14 +178,18 @@ fn an_index_outlives_its_tables_and_the_eviction_of_its_steward() {
 
 #[test]
 fn an_eviction_with_no_write_under_way_loses_no_slot() {
-    assert_survives_whole(&["late bequests", "supplied_pages"], |seed| {
-        let mut plan = slow_loads(seed);
-        (plan.setup.servers, plan.load.write_percent) = (3, 0);
-        let pause = (500 * MILLI, Who::Subject, Fault::Pause(1000 * MILLI));
-        plan.scenes =
-            vec![at(500, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 3000)), pause])];
-        plan
-    });
+    // The bequest is late only if the map does not show the loss by the eviction.
+    for (lost, path) in [(&[0][..], "sole bequests"), (&[1000, 1100, 1200], "late bequests")] {
+        assert_survives_whole(&[path, "supplied_pages"], |seed| {
+            let mut plan = slow_loads(seed);
+            (plan.setup.servers, plan.load.write_percent) = (3, 0);
+            let loss =
+                (lost[seed as usize % lost.len()] * MILLI, Who::Subject, lose_tables(seed, 3000));
+            let pause = (500 * MILLI, Who::Subject, Fault::Pause(1000 * MILLI));
+            plan.scenes = vec![at(500, Who::Owner, &[loss, pause])];
+            plan
+        });
+    }
 }
 
 /// The steward is paused just after it is told to leave. The tables are lost before its eviction, between that
