@@ -133,6 +133,14 @@ impl Block {
     }
 }
 
+/// A way to read the feed.
+pub trait Blocks {
+    fn head(&self) -> Result<Head>;
+
+    /// A block with its checksum, unless it has passed the retention.
+    fn block(&self, number: u64) -> Result<Option<(Block, u64)>>;
+}
+
 pub struct Reader(Connection);
 
 impl Reader {
@@ -158,18 +166,19 @@ impl Reader {
         Ok(reader)
     }
 
-    pub fn head(&self) -> Result<Head> {
-        Head::read(&self.0)
-    }
-
     #[cfg(test)]
     pub fn pause_in_a_read(&self) {
         self.0.execute_batch("BEGIN").unwrap();
         self.head().unwrap();
     }
+}
 
-    /// A block with its checksum, unless it has passed the retention.
-    pub fn block(&self, number: u64) -> Result<Option<(Block, u64)>> {
+impl Blocks for Reader {
+    fn head(&self) -> Result<Head> {
+        Head::read(&self.0)
+    }
+
+    fn block(&self, number: u64) -> Result<Option<(Block, u64)>> {
         let read = || -> Result<_> {
             let block = read_block(&self.0, number)?;
             ensure!(
@@ -233,6 +242,8 @@ pub struct Writer {
     held_until: u64,
     /// Consumers may have seen the next block's number, as after a restart, since nothing shows a rollback.
     pub leaps: bool,
+    /// The feed is too large, and its oldest block is not folded.
+    pub awaits_fold: bool,
 }
 
 impl Writer {
@@ -275,7 +286,7 @@ impl Writer {
             head.file = Some(Birth::default());
         }
         let leaps = head.identity != identity;
-        Ok(Self { database, file, witness, head, stored, held_until: 0, leaps })
+        Ok(Self { database, file, witness, head, stored, held_until: 0, leaps, awaits_fold: false })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -329,6 +340,7 @@ impl Writer {
             (head.blocks.start, head.bytes) =
                 (head.blocks.start + 1, head.bytes.saturating_sub(bytes));
         }
+        self.awaits_fold = head.blocks.start >= folded && used_bytes(&step)? > retention.bytes;
         if *head != self.stored {
             write_head(&step, head)?;
             step.commit()?;

@@ -9,7 +9,7 @@ use hotshard_format::seen::Seen;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Restoring;
 
-use crate::feed::{Block, Reader};
+use crate::feed::{Block, Blocks};
 use crate::standing::{SLACK, Standing};
 use crate::values::{Present, Stamp};
 
@@ -55,7 +55,7 @@ pub struct Recent {
 impl Recent {
     /// Reads the blocks before `end`. Those of format 1 do not say how long their ids last, so `span` does.
     pub fn read(
-        (feed, end): (&Reader, u64),
+        (feed, end): (&impl Blocks, u64),
         mut standing: Standing,
         present: Present,
         span: Duration,

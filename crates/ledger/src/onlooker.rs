@@ -2,13 +2,14 @@
 //!
 //! The ledger may then overwrite what is being read. The checksums show that, and the read is made again.
 
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 
-use crate::feed::{Block, Head, LOG, Reader, witnessed};
+use crate::feed::{Block, Blocks, Head, LOG, Reader, witnessed};
 
 /// What changes whenever the ledger stores something.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,22 +28,45 @@ impl Signs {
 pub struct Onlooker {
     folder: PathBuf,
     /// It shows the feed as it was just after these signs.
-    view: Option<(Reader, Signs)>,
+    view: RefCell<Option<(Reader, Signs)>>,
     /// So many blocks are known to be safe from a power cut.
-    synced: u64,
+    synced: Cell<u64>,
 }
 
 impl Onlooker {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), view: None, synced: 0 }
+        Self { folder: folder.into(), view: None.into(), synced: 0.into() }
     }
 
-    /// The present head, once no power cut can take its blocks back.
-    pub fn head(&mut self) -> Result<Head> {
+    #[cfg(test)]
+    pub fn pause_in_a_read(&self) {
+        self.view.borrow().as_ref().unwrap().0.pause_in_a_read();
+    }
+
+    /// An error counts only if the folder has stood still since the view was opened.
+    fn read<T>(&self, read: impl Fn(&Reader, Signs) -> Result<T>) -> Result<T> {
         loop {
-            self.view.take_if(|(_, signs)| *signs != Signs::of(&self.folder));
+            let (signs, reader) = match self.view.take() {
+                Some((reader, signs)) => (signs, Ok(reader)),
+                None => (Signs::of(&self.folder), Reader::open_unlocked(&self.folder)),
+            };
+            let result =
+                reader.and_then(|it| read(&self.view.borrow_mut().insert((it, signs)).0, signs));
+            if result.is_ok() || signs == Signs::of(&self.folder) {
+                return result;
+            }
+            self.view.take();
+        }
+    }
+}
+
+impl Blocks for Onlooker {
+    /// The present head, once no power cut can take its blocks back.
+    fn head(&self) -> Result<Head> {
+        loop {
+            self.view.borrow_mut().take_if(|(_, signs)| *signs != Signs::of(&self.folder));
             let (head, signs) = self.read(|reader, signs| Ok((reader.head()?, signs)))?;
-            if head.blocks.end <= self.synced.max(witnessed(&self.folder).unwrap_or(0)) {
+            if head.blocks.end <= self.synced.get().max(witnessed(&self.folder).unwrap_or(0)) {
                 return Ok(head);
             }
             // The ledger is about to sync the last block, or has died before it could say so.
@@ -54,33 +78,13 @@ impl Onlooker {
             // Otherwise this head may be of a commit that is only half written.
             if signs == Signs::of(&self.folder) || Some(head.blocks.end) <= witnessed(&self.folder)
             {
-                self.synced = head.blocks.end;
+                self.synced.set(head.blocks.end);
                 return Ok(head);
             }
         }
     }
 
-    pub fn block(&mut self, number: u64) -> Result<Option<(Block, u64)>> {
+    fn block(&self, number: u64) -> Result<Option<(Block, u64)>> {
         self.read(|reader, _| reader.block(number))
-    }
-
-    #[cfg(test)]
-    pub fn pause_in_a_read(&self) {
-        self.view.as_ref().unwrap().0.pause_in_a_read();
-    }
-
-    /// An error counts only if the folder has stood still since the view was opened.
-    fn read<T>(&mut self, read: impl Fn(&Reader, Signs) -> Result<T>) -> Result<T> {
-        loop {
-            let (signs, reader) = match self.view.take() {
-                Some((reader, signs)) => (signs, Ok(reader)),
-                None => (Signs::of(&self.folder), Reader::open_unlocked(&self.folder)),
-            };
-            let result = reader.and_then(|it| read(&self.view.insert((it, signs)).0, signs));
-            if result.is_ok() || signs == Signs::of(&self.folder) {
-                return result;
-            }
-            self.view = None;
-        }
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Config, Store, Trouble};
-use hotshard_format::feed::{Group, Page, Position};
+use hotshard_format::feed::{Group, Note, Op, Page, Position};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::Moment;
@@ -31,6 +31,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// A key is written to `values.db` once in this time, however often it changes.
 const FOLD_EVERY: Duration = Duration::from_secs(2);
 const PURGE_EVERY: Duration = Duration::from_secs(3600);
+/// A restore that holds the values and stores nothing for this long counts as paused.
+const STANDSTILL: Duration = Duration::from_secs(10);
 const RECENT: Duration = Duration::from_secs(3600);
 const HEALTHY_LAG: Duration = Duration::from_secs(1);
 
@@ -73,6 +75,9 @@ struct State {
     has_leftovers: bool,
     scans: u64,
     folded: u64,
+    awaits_fold: bool,
+    /// When the feed last had something that a restore stored.
+    restored: Moment,
     changes: u64,
     gaps: u64,
     bytes: u64,
@@ -296,22 +301,27 @@ impl Parts<'_> {
             state.last_gap = Some(clock::now().moment);
         }
         (state.changes, state.gaps) = (state.changes + changes, writer.head.gaps);
-        state.bytes = writer.head.bytes;
+        (state.bytes, state.awaits_fold) = (writer.head.bytes, writer.awaits_fold);
         Ok(())
     }
 
     /// Takes out what is there only for other ledgers. Of the rest, it counts the changes and finds the ids' end.
     fn sift(self, page: &mut Page, (changes, latest): (&mut u64, &mut Option<Until>)) {
-        let mut own = Vec::with_capacity(page.groups.len());
+        let (mut own, mut is_restoring) = (Vec::with_capacity(page.groups.len()), false);
         for (group, bytes) in Group::all_in(&page.groups).filter(|it| self.selection.has(it.0.key))
         {
             own.extend_from_slice(bytes);
             for note in group.notes() {
+                is_restoring |=
+                    note.asked.op == Op::Remember && note.asked.operand != Note::KEPT_IDS;
                 *changes += u64::from(note.is_change());
                 *latest = Seen::all_in(note.ended.seen).last().map(Seen::until).max(*latest);
             }
         }
         page.groups = own;
+        if is_restoring {
+            self.shared.state.lock().restored = clock::now().moment;
+        }
     }
 
     fn keep_values(
@@ -325,6 +335,7 @@ impl Parts<'_> {
         let has_leftovers = values.has_leftovers(self.selection)?;
         self.shared.state.lock().has_leftovers = has_leftovers;
         while !self.stop.load(Ordering::Relaxed) {
+            values = self.outwait_readers(feed, values)?;
             let need = {
                 let state = &mut *self.shared.state.lock();
                 (state.folded, state.scanned) = (values.head.folded, values.head.scanned);
@@ -357,6 +368,23 @@ impl Parts<'_> {
             thread::sleep(POLL);
         }
         Ok(())
+    }
+
+    /// While a restore holds the values, their log would grow without bound, so the feed keeps the changes instead.
+    /// Once that is full, a restore that stands still loses its hold.
+    fn outwait_readers(self, feed: &Reader, values: Values) -> Result<Values> {
+        let began = clock::now().moment;
+        while !self.stop.load(Ordering::Relaxed) && values.is_held()? {
+            let State { awaits_fold, restored, .. } = *self.shared.state.lock();
+            if awaits_fold && began.max(restored) + STANDSTILL < clock::now().moment {
+                tracing::warn!(
+                    "a restore has stood still while the feed filled up, and must be run again"
+                );
+                return values.abandon_snapshots(feed);
+            }
+            thread::sleep(POLL);
+        }
+        Ok(values)
     }
 
     /// Forgets the keys that have been deleted for longer than the retention. It checks all rows too.

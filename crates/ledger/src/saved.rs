@@ -10,8 +10,9 @@ use hotshard_format::time::UnixMillis;
 use hotshard_map::{Doubts, Map};
 
 use crate::Selection;
-use crate::feed::Reader;
+use crate::feed::Blocks;
 use crate::ids::{Ids, Recent};
+use crate::onlooker::Onlooker;
 use crate::standing::Standing;
 use crate::values::{Present, Row, Stamp, Value, Values};
 
@@ -27,7 +28,7 @@ pub enum Last {
 }
 
 pub struct Saved {
-    feed: Reader,
+    feed: Onlooker,
     pub selection: Selection,
     /// It tells this folder from others.
     pub identity: u64,
@@ -45,7 +46,9 @@ pub struct Saved {
 impl Saved {
     /// Checks all the values, so that none comes from a damaged folder.
     pub fn open(folder: &Path) -> Result<Self> {
-        let feed = Reader::open(folder)?;
+        let feed = Onlooker::new(folder);
+        // A missing folder is named by its feed.
+        feed.head()?;
         let values = Values::snapshot(folder, &feed)?;
         let (unfolded, end) = values.unfolded(&feed, usize::MAX)?;
         values.each(|_, _| Ok(()))?;

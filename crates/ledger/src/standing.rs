@@ -12,7 +12,8 @@ use hotshard_map::Map;
 use hotshard_node::{Beginning, Hole};
 use serde::{Deserialize, Serialize};
 
-use crate::feed::{Head, Kept, Reader};
+use crate::feed::{Blocks, Head, Kept};
+use crate::onlooker::Onlooker;
 use crate::values::{Stamp, Values};
 
 /// Ids are remembered for somewhat longer than is promised, and a scan begins a few seconds after its gap.
@@ -176,7 +177,7 @@ pub enum Readiness {
 impl Readiness {
     /// For the changes that were made `before` that version. The map must be older than this call.
     pub fn of(folder: &Path, map: &Map, before: MapVersion) -> Result<Self> {
-        let feed = Reader::open(folder)?;
+        let feed = Onlooker::new(folder);
         let Head { standing, position, doubts, .. } = feed.head()?;
         if standing.has_lapsed(Values::snapshot(folder, &feed)?.head.scanned) {
             return Ok(Self::Stale);

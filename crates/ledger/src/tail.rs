@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::feed::{Head, Reader};
+use crate::feed::{Blocks, Head, Reader};
 use crate::lines;
 use crate::onlooker::Onlooker;
 
@@ -36,7 +36,7 @@ impl Tail {
     /// Begins where the cursor's file says, or at the start if there is no such file.
     pub fn open(folder: &Path, cursor_file: Option<&Path>) -> Result<Self> {
         let source = (folder.into(), Reader::file_id(folder));
-        let mut feed = Onlooker::new(folder);
+        let feed = Onlooker::new(folder);
         let cursor = Cursor { ledger: feed.head()?.identity, next_block: 0, checksum: 0 };
         let mut tail = Self { feed, source, checked: None, cursor, file: None };
         if let Some(path) = cursor_file {

@@ -1,6 +1,8 @@
 //! `values.db`: what each key held once the blocks up to some number were folded in.
 
-use std::path::Path;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
@@ -13,12 +15,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
-use crate::feed::{self, Reader};
+use crate::feed::{self, Blocks};
 
 const FILE: &str = "values.db";
+const LOG: &str = "values.db-wal";
+/// The index of the log, which also has the readers' locks.
+const INDEX: &str = "values.db-shm";
 const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
 /// About the most memory that one fold takes.
 const FOLD_BYTES: usize = 256 << 20;
+/// No more is added to the log once a reader holds this much of it.
+const MOST_HELD: u64 = 32 << 20;
 
 /// When a key was last known to hold what its row says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,13 +111,20 @@ pub struct Head {
 pub struct Values {
     database: Connection,
     pub head: Head,
+    folder: PathBuf,
+    /// The inode of the [`INDEX`] that it uses.
+    index: Option<u64>,
+}
+
+fn index_of(folder: &Path) -> Option<u64> {
+    fs::metadata(folder.join(INDEX)).ok().map(|it| it.ino())
 }
 
 impl Values {
-    pub fn create(folder: &Path, feed: &Reader) -> Result<Self> {
+    pub fn create(folder: &Path, feed: &impl Blocks) -> Result<Self> {
         let feed = feed.head()?;
         let first = Head { identity: feed.identity, ..Head::default() };
-        Self::of(database::create(&folder.join(FILE), TABLE, &first)?, &feed)
+        Self::of(folder, database::create(&folder.join(FILE), TABLE, &first)?, &feed)
     }
 
     /// Goes on from an earlier block, after an operator has given up the later ones.
@@ -137,21 +151,41 @@ impl Values {
     }
 
     /// Opens the values as they are now, whatever the ledger does later.
-    pub fn snapshot(folder: &Path, feed: &Reader) -> Result<Self> {
+    pub fn snapshot(folder: &Path, feed: &impl Blocks) -> Result<Self> {
         let database = database::open(&folder.join(FILE))?;
         database.execute_batch("BEGIN")?;
-        Self::of(database, &feed.head()?)
+        Self::of(folder, database, &feed.head()?)
     }
 
-    fn of(database: Connection, feed: &feed::Head) -> Result<Self> {
+    fn of(folder: &Path, database: Connection, feed: &feed::Head) -> Result<Self> {
         let head: Head = read_head(&database)?;
         ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
         ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
-        Ok(Self { database, head })
+        Ok(Self { database, head, folder: folder.into(), index: index_of(folder) })
+    }
+
+    /// Whether a [snapshot](Self::snapshot) keeps the log from being reused, and that has grown long.
+    pub fn is_held(&self) -> Result<bool> {
+        if fs::metadata(self.folder.join(LOG))?.len() <= MOST_HELD {
+            return Ok(false);
+        }
+        let left = |row: &rusqlite::Row<'_>| Ok(row.get::<_, i64>(1)? - row.get::<_, i64>(2)?);
+        Ok(self.database.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], left)? > 0)
+    }
+
+    /// Goes on with a new index, in which no snapshot has a lock. Those then fail their checksums.
+    pub fn abandon_snapshots(self, feed: &impl Blocks) -> Result<Self> {
+        drop(self.database);
+        fs::remove_file(self.folder.join(INDEX))?;
+        Self::create(&self.folder, feed)
     }
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
-    pub fn unfolded(&self, feed: &Reader, most: usize) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
+    pub fn unfolded(
+        &self,
+        feed: &impl Blocks,
+        most: usize,
+    ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
         let (mut rows, mut bytes, mut next) =
             (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
         let end = feed.head()?.blocks.end;
@@ -183,7 +217,7 @@ impl Values {
     }
 
     /// Folds in all blocks that there are now.
-    pub fn fold(&mut self, feed: &Reader) -> Result<()> {
+    pub fn fold(&mut self, feed: &impl Blocks) -> Result<()> {
         let end = feed.head()?.blocks.end;
         while self.head.folded < end {
             let rows;
@@ -238,7 +272,16 @@ impl Values {
     }
 
     /// Shows every row. Only at the end is it known that they were all there.
-    pub fn each(&self, mut visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
+    pub fn each(&self, visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
+        let result = self.read_rows(visit);
+        ensure!(
+            result.is_ok() || self.index == index_of(&self.folder),
+            "this stood still for so long that the ledger has had to overwrite what it was reading"
+        );
+        result
+    }
+
+    fn read_rows(&self, mut visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
         let mut select = self.database.prepare("SELECT key, body FROM rows").context(DAMAGED)?;
         let (mut rows, mut sum) = (select.query([])?, 0u64);
         while let Some(row) = rows.next().context(DAMAGED)? {

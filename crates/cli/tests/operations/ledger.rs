@@ -9,9 +9,11 @@ use std::net::SocketAddr;
 
 use hotshard_client::{Write, WriteId};
 use hotshard_cluster::{PortRange, Role, Signal, http_get};
-use hotshard_control::Request;
+use hotshard_control::{Era, Request, Status};
 use hotshard_coordinator::admin::Client;
+use hotshard_format::ids::MapVersion;
 use hotshard_format::write::Restoring;
+use hotshard_ledger::{Present, Saved};
 use hotshard_map::{Guard, RestoreStep, Run};
 use redis::{Connection, FromRedisValue};
 use serde_json::{Value, json};
@@ -201,7 +203,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     ask::<()>(&mut local.redis(0), "SET budget:2 5000");
     assert_eq!(local.json("load old.dump --if-absent")["skipped"], 4);
     // A restore has come only as far as the first list of a key's ids.
-    let (store, saved) = (local.embed(), hotshard_ledger::Saved::open(&data).unwrap());
+    let (store, saved) = (local.embed(), Saved::open(&data).unwrap());
     let (keys, folder) = (saved.selection.clone(), saved.identity);
     drop(saved);
     let run = Run { id: 1, keys, folder, guard: Guard::Lost, overrules: false, has_ended: false };
@@ -363,6 +365,32 @@ fn a_ledger_with_an_old_disk_has_a_gap_and_its_consumer_is_told() {
     fails(command.current_dir(&local.dir), "gone back to an older state");
     std::fs::remove_file(local.path("ledger-0.cursor")).unwrap();
     assert_eq!(tail(&local, "ledger-0", 1), [json!({"key": "", "op": "gap"})]);
+}
+
+#[test]
+fn a_paused_restore_does_not_fill_the_disk() {
+    let local = Local::with(|spec| spec.memory = 256 << 20);
+    let _ledger = scanned(&local, "--data a --retention-size 8MiB");
+    let log = || local.path("a/values.db-wal").metadata().unwrap();
+    // Each round changes 16 MB of values.
+    let log_after = |round: u8| {
+        let (redis, before) = (&mut local.redis(0), log().modified().unwrap());
+        let value = round.to_string().repeat(400_000);
+        (0..40).for_each(|nth| ask::<()>(redis, &format!("SET key:{nth} {value}")));
+        eventually("the ledger folds some of it", || log().modified().unwrap() != before);
+        log().len()
+    };
+    log_after(0);
+    let paused = Saved::open(&local.path("a")).unwrap();
+    let longest = (1..=8).map(log_after).max().unwrap();
+    assert!(longest < 80 << 20, "the log has {longest} bytes");
+
+    let status =
+        Status { era: Some(Era::new(1, MapVersion(0))), leading: true, ..Status::default() };
+    let error = paused.each_value(Present::of(&status).unwrap(), |_, _| {}).unwrap_err();
+    assert!(error.to_string().contains("stood still"), "{error}");
+    drop(paused);
+    Saved::open(&local.path("a")).unwrap();
 }
 
 /// Starts a ledger, and waits until its scan has ended.
