@@ -34,3 +34,5 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [loss-in-an-upgrade-hides-lag](loss-in-an-upgrade-hides-lag.md) | 2027-01-10 | After a loss during an upgrade, `restore` took a stale ledger. |
 | [given-up-keys-return-after-an-upgrade](given-up-keys-return-after-an-upgrade.md) | 2027-01-10 | Keys that were given up under 0.4.0 came back at the next restore. |
 | [empty-ledger-in-a-new-cluster](empty-ledger-in-a-new-cluster.md) | 2027-01-10 | An empty ledger in a new cluster reused numbers, and stayed stale. |
+| [paused-restore-fills-the-disk](paused-restore-fills-the-disk.md) | 2027-01-10 | A paused `restore` filled a running ledger's disk. |
+| [new-cluster-makes-keys-anew](new-cluster-makes-keys-anew.md) | 2027-01-10 | A new cluster makes a ledger's keys from nothing (open). |

@@ -25,7 +25,7 @@ The changes themselves are gone. No write waits for a disk, so a write that is a
 | `restore` refuses unless a flag accepts that. | It would refuse after every power cut, and there is nothing better to restore. |
 | An idle steward tells the coordinators before it writes again. | Only an idle cluster gains, a new cluster has lost those folders, and stalled coordinators would stop spends. |
 
-Neither was built.
+Neither was built. `tools/known-issues/cases/restore_undoes_a_last_delete.py` shows the loss.
 
 ## The test
 

@@ -380,7 +380,9 @@ fn a_paused_restore_does_not_fill_the_disk() {
         eventually("the ledger folds some of it", || log().modified().unwrap() != before);
         log().len()
     };
-    log_after(0);
+    // A snapshot that is small would be read from its cache.
+    let size = |name| local.path(name).metadata().unwrap().len();
+    eventually("the values are large", || log_after(0) > 0 && size("a/values.db") > 12 << 20);
     let paused = Saved::open(&local.path("a")).unwrap();
     let longest = (1..=8).map(log_after).max().unwrap();
     assert!(longest < 80 << 20, "the log has {longest} bytes");
