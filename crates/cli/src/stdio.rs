@@ -6,10 +6,12 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
+use rustix::net::sockopt::socket_error;
 
 /// By descriptor.
 static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
@@ -35,11 +37,22 @@ pub fn as_file(stream: impl AsFd) -> io::Result<File> {
     Ok(stream.as_fd().try_clone_to_owned()?.into())
 }
 
-/// Waits until all that was written to a pipe has been read. It is a broken pipe if the reader ends first.
+/// Whether a pipe or a socket still holds some of what was written to it.
+fn holds_any(pipe: &File) -> io::Result<bool> {
+    if pipe.metadata()?.file_type().is_fifo() {
+        return Ok(rustix::io::ioctl_fionread(pipe)? > 0);
+    }
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request stores one integer.
+    let status = unsafe { libc::ioctl(pipe.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    if status == -1 { Err(io::Error::last_os_error()) } else { Ok(bytes > 0) }
+}
+
+/// Waits until all that was written to a pipe or a socket has been read. It is a broken pipe if the reader ends first.
 pub fn wait_until_read(pipe: &File) -> io::Result<()> {
     const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
     let mut has_ended = false;
-    while rustix::io::ioctl_fionread(pipe)? > 0 {
+    while holds_any(pipe)? {
         if has_ended {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
@@ -47,5 +60,9 @@ pub fn wait_until_read(pipe: &File) -> io::Result<()> {
         let mut watched = [PollFd::new(pipe, PollFlags::empty())];
         has_ended = retry_on_intr(|| poll(&mut watched, Some(&LOOK_EVERY)))? > 0;
     }
-    Ok(())
+    // A socket drops what its reader left behind, and notes that as an error.
+    match socket_error(pipe) {
+        Ok(Err(_)) => Err(io::ErrorKind::BrokenPipe.into()),
+        _ => Ok(()),
+    }
 }

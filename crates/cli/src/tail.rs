@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
         output.write_all(lines)?;
         match args.cursor.is_some() && !lines.is_empty() {
             true if kind.is_file() => output.sync_data(),
-            true if kind.is_fifo() => stdio::wait_until_read(&output),
+            true if kind.is_fifo() || kind.is_socket() => stdio::wait_until_read(&output),
             _ => Ok(()),
         }
     };

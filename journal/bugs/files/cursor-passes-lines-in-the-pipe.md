@@ -15,10 +15,11 @@ The consumer of `tail --cursor --follow` was killed, and both were started again
 ## The fix
 
 With a cursor, `tail` waits until its pipe is empty. If the reader ends first, the cursor stays where it was.
+A second independent test lost 392 of 402 lines through a pair of sockets, which some runtimes give a child for its output. Those are now waited for too.
 
 ## What cannot be fixed in `tail`
 
-A pipe does not tell whether its reader has stored what it read, so a consumer that dies can still lose its own buffer. The manual gives two ways that are safe. A socket is not waited for.
+A pipe does not tell whether its reader has stored what it read, so a consumer that dies can still lose its own buffer. The manual gives two ways that are safe.
 
 ## The test
 

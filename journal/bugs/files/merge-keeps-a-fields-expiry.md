@@ -16,6 +16,8 @@ A row gave a field the expiry -1, for never. The load succeeded, and all 20 such
 
 A row carries the names of the fields that it says have no expiry. The merge, the check of a row in doubt and the comparison with a live key all ask `Row::states_expiry`.
 
+A -1 for a field that the row lacks was still ignored, as a second independent test found. A merge now refuses that, as it does a time.
+
 The comparison used to have a mask of 64 bits for this. Using that for the merge lost on paper: its last bit stood for all further fields, and its places shift when `--skip-missing` drops a field. The mask is gone.
 
 ## The test

@@ -17,6 +17,8 @@ Files are read in the order of their names, and `files/label.rs` compared ages o
 The label names the dump's prefixes, and `load` refuses two dumps that may share a key. Parts of different prefixes no longer pass for one whole dump.
 A kept dump may be from a release that wrote no label, so it is refused by its name if the dump that replaced it is named too.
 
+A second independent test found that a pipe or `--no-check` stored both dumps before it refused them. The labels are now compared as each is met, ahead of its rows.
+
 Reading the dumps from oldest to newest lost on paper. The older would still bring back every key that was deleted in between, and with `--if-absent` it would win.
 
 ## What cannot be fixed

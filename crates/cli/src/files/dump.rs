@@ -213,10 +213,11 @@ impl<R: Read> Reader<R> {
 
 impl<R: Read> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
+        // Its checksums show whether it is whole, and its label must be known before its first row.
+        if let Some(label) = self.label.take() {
+            notes.signs.extend([Sign::Start(label.clone()), Sign::End(label)]);
+        }
         if self.taken == self.block.len() && !self.next_block()? {
-            notes.signs.extend(
-                self.label.iter().flat_map(|it| [Sign::Start, Sign::End].map(|at| at(it.clone()))),
-            );
             return Ok(None);
         }
         let mut rest = &self.block[self.taken..];

@@ -87,7 +87,7 @@ pub fn check(signs: &[Sign], needs_all: bool, notes: &mut Notes) -> Result<()> {
 }
 
 /// Whichever came last would win, and the older would bring back the keys that have been deleted since.
-fn refuse_overlap(signs: &[Sign]) -> Result<()> {
+pub fn refuse_overlap(signs: &[Sign]) -> Result<()> {
     let labels = Vec::from_iter(signs.iter().filter_map(|sign| match sign {
         Sign::Start(label) => Some(label),
         Sign::End(_) => None,

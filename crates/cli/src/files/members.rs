@@ -69,8 +69,7 @@ impl<'a> Members<'a> {
         let Some(expiries) = &self.field_expiries else {
             return (ExpiryGap::Unmentioned, Bytes::default());
         };
-        let lasting =
-            expiries.iter().filter(|(_, it)| it.as_written().trim_ascii() == expiry::NEVER);
+        let lasting = expiries.iter().filter(|(_, it)| is_never(it));
         (ExpiryGap::Blank, FieldsBuf::names(lasting.map(|(name, _)| name)).into_bytes().into())
     }
 
@@ -98,7 +97,10 @@ impl<'a> Members<'a> {
         }
         if self.fields.is_none() || !value.looks_missing() {
             ensure!(!has_fields(), "give a value or fields, not both");
-            ensure!(self.expiries()?.is_empty(), "{FIELD_EXPIRES} is only for a row with fields");
+            ensure!(
+                self.expiries()?.values().all(Option::is_none),
+                "{FIELD_EXPIRES} is only for a row with fields"
+            );
             return Ok(value.present(is_exact, options)?.map(|value| (Kind::String, value)));
         }
         let (mut expiries, fields) = (self.expiries()?, self.fields.take().unwrap_or_default());
@@ -109,7 +111,7 @@ impl<'a> Members<'a> {
         let mut encoded = FieldsBuf::new();
         for (name, cell) in fields {
             let the_field = || format!("the field {}", quoted(&name));
-            let expires = expiries.swap_remove(&name);
+            let expires = expiries.swap_remove(&name).flatten();
             match cell.present(is_exact, options).with_context(the_field)? {
                 Some(value) => encoded.extend([Field { name: &name, value: &value, expires }]),
                 None if options.merge => notes.add(
@@ -119,21 +121,29 @@ impl<'a> Members<'a> {
                 None => return Ok(None),
             }
         }
-        if let Some((name, _)) = expiries.first() {
+        // A table's struct has every name in every row, so only a merge takes a lone -1 for a request.
+        if let Some((name, _)) = expiries.iter().find(|(_, at)| at.is_some() || options.merge) {
             bail!("{FIELD_EXPIRES} names {}, which is not among the row's fields", quoted(name));
         }
         Ok((!encoded.fields().is_empty()).then(|| (Kind::Hash, encoded.into_bytes().into())))
     }
 
-    fn expiries(&mut self) -> Result<IndexMap<Bytes<'a>, UnixMillis>> {
+    /// Those that the row states, with `None` for -1.
+    fn expiries(&mut self) -> Result<IndexMap<Bytes<'a>, Option<UnixMillis>>> {
         let mut times = IndexMap::new();
         for (name, cell) in self.field_expiries.take().unwrap_or_default() {
             let time = expiry::time(cell.as_written(), self.era.is_some())
                 .with_context(|| format!("the field {}", quoted(&name)))?;
-            times.extend(time.map(|time| (name, time)));
+            if time.is_some() || is_never(&cell) {
+                times.insert(name, time);
+            }
         }
         Ok(times)
     }
+}
+
+fn is_never(cell: &Cell) -> bool {
+    cell.as_written().trim_ascii() == expiry::NEVER
 }
 
 fn is_true(cell: &Cell) -> Result<bool> {

@@ -199,8 +199,15 @@ impl<'a> Source<'a> {
             notes.add(|| "the file".into(), "is empty");
             return Ok(());
         };
+        let mut judged = 0;
         loop {
             let row = rows.next_row(notes);
+            // A pipe has had no check, and the rows of a second dump must not be stored first.
+            if std::mem::replace(&mut judged, notes.signs.len()) < judged
+                && !self.options.as_written
+            {
+                label::refuse_overlap(&notes.signs)?;
+            }
             notes.fresh().iter().for_each(|text| bar.suspend(|| note(text)));
             let Some(mut row) = row? else { return Ok(()) };
             self.columns.compare(&mut row);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use hotshard_client::{Fields, Kind, Store, Write};
@@ -213,9 +215,14 @@ fn the_cursor_passes_no_line_that_a_dead_consumer_left_in_the_pipe() {
     };
     crate::pipelines::ask::<()>(&local, "SET budget:1 100");
     eventually("the ledger has the change", || succeeds(&mut tail(&[])).contains("budget:1"));
-    let mut running = Running::start(tail(&["--cursor=cursor"]).stdout(Stdio::piped()));
-    std::io::Read::read_exact(&mut running.0.stdout.take().unwrap(), &mut [0]).unwrap();
-    running.0.wait().unwrap();
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let ends: [(OwnedFd, OwnedFd); 2] =
+        [(pipe.0.into(), pipe.1.into()), (socket.0.into(), socket.1.into())];
+    for (reader, writer) in ends {
+        let mut running = Running::start(tail(&["--cursor=cursor"]).stdout(writer));
+        fs::File::from(reader).read_exact(&mut [0]).unwrap();
+        running.0.wait().unwrap();
+    }
     assert!(succeeds(&mut tail(&["--cursor=cursor"])).contains("budget:1"));
     assert_eq!(succeeds(&mut tail(&["--cursor=cursor"])), "");
 }

@@ -139,6 +139,8 @@ fn a_merge_takes_the_expiry_of_just_the_fields_that_are_said_to_have_none() {
     assert_eq!(ask::<[i64; 6]>(&local, &format!("HMGET caps {asked}")), [1, 2, 2, 2, 2, 2]);
     let times = ask::<[i64; 6]>(&local, &format!("HPEXPIRETIME caps FIELDS 6 {asked}"));
     assert_eq!(times, [far, far, -1, far, -1, far]);
+    let row = json!({"key": "caps", "fields": {"f00": 3}, "field_expires_at_ms": {"f01": -1}});
+    fails(&mut load(&local, "--merge", row.to_string()), "not among the row's fields");
 }
 
 #[test]
@@ -157,6 +159,12 @@ fn dumps_that_may_have_the_same_keys_are_not_loaded_together() {
             dry_run(&Vec::from_iter(names.zip(dumps.iter().map(Vec::as_slice))), "d")
         };
         let same = "may have the same keys";
+        for (value, name) in [(1000, "old"), (600, "new")] {
+            ask::<()>(&local, &format!("SET budget:1 {value}"));
+            succeeds(&mut local.command(&format!("dump {name}.{format}")));
+        }
+        fails(&mut local.command(&format!("load --no-check new.{format} old.{format}")), same);
+        assert_eq!(ask::<u32>(&local, "GET budget:1"), 600);
         assert_refused(together(&["", ""]), same);
         assert_refused(together(&[" --part 1/2", " --part 2/2", ""]), same);
         assert_refused(together(&[" --prefix cap:", ""]), same);
@@ -213,7 +221,8 @@ fn a_dump_that_is_cut_short_or_lacks_a_part_or_has_a_stale_one_is_refused() {
     };
     assert!(folder(&[&one, &binary]).unwrap().contains("300 rows"));
     assert_refused(folder(&[&binary]), "part 1/2 of a dump is missing");
-    assert_refused(folder(&[&one, &two, &third]), "part 1/3 of a dump is missing");
+    assert_refused(folder(&[&third]), "part 1/3 of a dump is missing");
+    assert_refused(folder(&[&one, &two, &third]), "may have the same keys");
     assert!(dry_run(&[("a", &one)], "a").unwrap().contains("not all of them are loaded"));
 
     let two = String::from_utf8(two).unwrap();
