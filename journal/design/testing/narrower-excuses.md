@@ -21,4 +21,7 @@ One shard that awaited `accept-loss`, or one unreadable record, excused errors o
 
 Our first draft asked that the map show the loss at the time of the error. About 10 of 117 seeds failed, since a steward refuses before its report is committed. So `DATALOSS` is judged at the end of the run.
 
-Seed 700025 with `--damage` then failed, because no node served every key under its cuts. One had, but two keys were hashes, and the check took `WRONGTYPE` for a failure. It now counts as the answer that it is.
+Seed 700025 with `--damage` then failed, because no node served every key in time under its cuts. We first blamed two hashes, whose `WRONGTYPE` the check took for a failure. That was a fault too, but not this one.
+The answer came 33 ms late, as it waited for a record that was out of reach. So while some shard lacks a record, the other shards must be served by the batch's deadline, which is up to 0.5 s later.
+
+Seed 700399 had failed before any of this. Under its cuts a server was given up that had the only good replica of a damaged log, and the recovery rightly waited for it. The check of the group allowed for that, but the check of the keys did not. It now excuses those shards alone.

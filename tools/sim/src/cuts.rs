@@ -28,6 +28,8 @@ type Arrangement = (u64, Option<usize>, Hosts);
 /// What has been seen since the cut.
 #[derive(Default)]
 struct Vigil {
+    /// The shards that lacked a record when the keys were asked for. A put may have replaced it since.
+    lacking: BTreeSet<ShardId>,
     /// For each set of servers, when it last had all replicas of something, and which were up then.
     homes: BTreeMap<u64, (Nanos, u64)>,
     /// When every node was asked for every key, and by when one had to answer.
@@ -123,7 +125,7 @@ impl World {
             settled = self.settle_again(cuts, &settled, &mut vigil)?;
         };
         lacking.extend(self.shards_lacking_records());
-        self.check_probes(&vigil, &lacking);
+        self.check_probes(&vigil, &(&vigil.lacking | &lacking));
         let group = self.check_group(serving, answers_from, &lacking);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
         self.tally.add("evictions for cuts", self.evictions() - evictions);
@@ -216,6 +218,7 @@ impl World {
     /// Asks every node for every key. One of them must have answered by `due`.
     fn probe_keys(&mut self, due: Nanos, vigil: &mut Vigil) {
         vigil.probes.push((self.now(), due));
+        vigil.lacking.extend(self.shards_lacking_records());
         self.ledger.probes.insert(self.now(), Vec::new());
         for n in 0..self.setup.nodes {
             let all_keys = self.workload.lookups(0..self.workload.load.keys);
@@ -226,7 +229,10 @@ impl World {
     fn check_probes(&mut self, vigil: &Vigil, lacking: &BTreeSet<ShardId>) {
         let is_late = |(call, due): &&(Nanos, Nanos)| {
             let mut answers = self.ledger.probes[call].iter();
-            !answers.any(|(end, unread)| end <= due && unread.is_subset(lacking))
+            // A batch waits to its deadline for a record that is out of reach, so its end tells nothing then.
+            !answers.any(|(end, unread)| {
+                (end <= due || !lacking.is_empty()) && unread.is_subset(lacking)
+            })
         };
         if let Some((call, _)) = vigil.probes.iter().find(is_late) {
             let call = *call as f64 / 1e9;
@@ -237,13 +243,17 @@ impl World {
         }
     }
 
-    /// The only good replica of a damaged record may be on a server that was given up, or nowhere. And a former
+    /// The only good replica of a damaged record or log may be on a server that was given up, or nowhere. And a former
     /// table that has lost its twin serves few keys until an operator accepts that.
     fn shards_lacking_records(&self) -> BTreeSet<ShardId> {
         let is_damaged = self.tally.counts.contains_key("logs damaged");
         let damaged = if is_damaged { self.shards_lacking_a_key() } else { Vec::new() };
         let unaccepted = self.map().all_shards().filter(|(_, row)| row.tables.await_acceptance());
-        unaccepted.map(|(id, _)| id).chain(damaged).collect()
+        unaccepted
+            .map(|(id, _)| id)
+            .chain(damaged)
+            .chain(self.shards_awaiting_a_replica())
+            .collect()
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
@@ -326,7 +336,7 @@ impl World {
             };
             Some(format!("{host} {fault}. The group is {group:?}"))
         });
-        let orphaned = (status.shards_recovering > self.shards_awaiting_a_replica())
+        let orphaned = (status.shards_recovering > self.shards_awaiting_a_replica().len() as u32)
             .then(|| "shards have no steward".into());
         if let Some(fault) = fault.or(orphaned) {
             self.fail(Check::Progress, fault);

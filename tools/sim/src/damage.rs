@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hotshard_format::batch::{HEAD, Stamped};
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::ids::SegmentId;
+use hotshard_format::ids::{SegmentId, ShardId};
 use hotshard_map::{Change, Delta, Extent, Recovery, Segment, SegmentState, Span};
 use hotshard_wire::verb::Verb;
 
@@ -100,9 +100,9 @@ impl World {
 
     /// The shards whose recovery may have to wait: their steward's tail is undecided, and past the trim mark
     /// it has a damaged batch in a segment whose other replica is on a server that is down.
-    pub(crate) fn shards_awaiting_a_replica(&self) -> u32 {
+    pub(crate) fn shards_awaiting_a_replica(&self) -> Vec<ShardId> {
         if !self.tally.counts.contains_key("logs damaged") {
-            return 0;
+            return Vec::new();
         }
         let map = self.map();
         let is_awaited = |(segment, row): (SegmentId, &Segment)| {
@@ -117,7 +117,7 @@ impl World {
             map.recoveries.get(&steward).is_some_and(|row| row.tail.is_none())
                 && log.any(is_awaited)
         };
-        map.shards.iter().filter(|row| waits(row.placement.steward)).count() as u32
+        map.all_shards().filter(|(_, row)| waits(row.placement.steward)).map(|(id, _)| id).collect()
     }
 
     /// Whether a replica has lost its footer, or a part of a batch that the footer gives as untrimmed.

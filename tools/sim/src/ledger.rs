@@ -200,7 +200,7 @@ impl World {
     fn note_error_of_all_shards(&mut self, open: &Open, ticket: Ticket, error: Error) {
         let before = self.ledger.last_failed.clone();
         self.note_error(open, ticket, None, error);
-        if error == Error::TryAgain && self.shards_awaiting_a_replica() > 0 {
+        if error == Error::TryAgain && !self.shards_awaiting_a_replica().is_empty() {
             self.ledger.last_failed = before;
         }
     }
