@@ -164,6 +164,9 @@ impl Links {
     fn serve_one(&mut self, key: usize, node: &mut Node) {
         let Some(link) = self.links.get_mut(key) else { return };
         link.is_ready = false;
+        if let Some(dial) = link.dial.as_ref().filter(|_| link.connection.is_connected()) {
+            node.reached(dial.id);
+        }
         let Err(error) = self.read(key, node) else {
             if self.links[key].connection.has_input() {
                 self.list(key);

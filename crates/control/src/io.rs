@@ -259,4 +259,9 @@ pub enum Refusal {
     CalledOff,
     #[error("{} shards have a last table or log of an earlier release, which has yet to be checked", .0.len())]
     Unchecked(Vec<ShardId>),
+    #[error(
+        "{0} shards of an earlier release cannot be moved without a memory server that is down or gone; \
+         start it, or remove it and run `hotshard accept-loss`, and then drain again"
+    )]
+    StalledUpgrade(u64),
 }

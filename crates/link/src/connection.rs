@@ -104,6 +104,11 @@ impl Connection {
         self.handshake.is_none()
     }
 
+    /// Whether the other host has taken the connection, which it does for a paused process too.
+    pub fn is_connected(&self) -> bool {
+        self.stream.peer_addr().is_ok()
+    }
+
     /// What a route for datagrams beside this link needs: its keys, the other end's address, and the
     /// path's MTU as far as the kernel knows it.
     pub fn path(&self) -> Option<(&LinkKeys, SocketAddr, usize)> {

@@ -1,9 +1,12 @@
 //! Operators' requests.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{LastIndex, Member, MemberState, Placement, Proposal, Rack};
+use hotshard_map::{
+    Extent, LastIndex, Mark, Member, MemberState, Placement, Proposal, Rack, Shard,
+};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
@@ -99,6 +102,11 @@ impl Leader {
         if view.is_forked {
             return Err(Refusal::MayBeInUse(vec![row.address.clone()]));
         }
+        if let Some(refusal) =
+            stalled_upgrade(view).filter(|_| left_on(server, view) != Progress::Pending(0))
+        {
+            return Err(refusal);
+        }
         let revision = view.state.roster.revision;
         if !row.draining && self.may_drain(server, view)? {
             self.batcher.push(Step::DrainServer { server, draining: true, revision });
@@ -191,6 +199,21 @@ impl Leader {
             _ => Err(Refusal::OpenWrites(unfinished)),
         }
     }
+}
+
+/// Nothing of a shard can be moved while its tables or its log of an earlier release lack their second replica.
+fn stalled_upgrade(view: View) -> Option<Refusal> {
+    let is_down = |it: &Extent| !view.map.servers[&it.server].up;
+    let logs = view.map.all_segments().filter(|(_, row)| row.replicas.iter().any(is_down));
+    let writers = BTreeSet::from_iter(logs.filter_map(|(_, row)| row.state.writer()));
+    let is_stalled = |Shard { tables, placement, .. }: &&Shard| {
+        tables.await_acceptance()
+            || tables.is_former() && tables.all_replicas().any(|it| is_down(&it))
+            || view.map.is_marked(Mark::Footerless(placement.steward))
+                && writers.contains(&placement.steward)
+    };
+    let shards = view.map.shards.iter().filter(is_stalled).count() as u64;
+    (shards > 0).then_some(Refusal::StalledUpgrade(shards))
 }
 
 fn left_on(server: ServerId, view: View) -> Progress {

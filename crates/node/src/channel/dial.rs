@@ -39,9 +39,16 @@ pub struct Dial {
     pause: Duration,
     /// The last attempt that has ended, if its host said that nothing listens there.
     refused: Option<LinkId>,
+    /// The host has taken an attempt since the last link that was open.
+    was_reached: bool,
 }
 
 impl Dial {
+    #[cfg(test)]
+    pub fn attempting(link: LinkId) -> Self {
+        Self { link: Some(link), ..Self::default() }
+    }
+
     #[inline]
     pub fn is(&self, link: LinkId) -> bool {
         self.link == Some(link)
@@ -56,7 +63,7 @@ impl Dial {
     /// Takes `link` as open, in place of any other.
     pub fn opened(&mut self, link: LinkId, links: &mut Links) {
         links.closing.extend(self.link.replace(link).filter(|old| *old != link));
-        (self.open, self.refused) = (true, None);
+        (self.open, self.refused, self.was_reached) = (true, None, false);
     }
 
     /// Notes why this link is about to be closed, if it is the present one.
@@ -64,6 +71,14 @@ impl Dial {
         if self.is(link) {
             self.refused = self.link;
         }
+    }
+
+    pub fn note_listener(&mut self, link: LinkId) {
+        self.was_reached |= self.is(link) && !self.open;
+    }
+
+    pub fn was_reached(&self) -> bool {
+        self.was_reached
     }
 
     pub fn is_refused(&self) -> bool {

@@ -278,6 +278,11 @@ impl Node {
         self.ctx.pool.note_refusal(link);
     }
 
+    /// Takes note that something listens where this link was dialled, though it may never answer.
+    pub fn reached(&mut self, link: LinkId) {
+        self.ctx.pool.note_listener(link);
+    }
+
     /// Takes note that a link is closed, or could not be opened.
     pub fn closed(&mut self, link: LinkId, now: Now) {
         self.input_at(now);

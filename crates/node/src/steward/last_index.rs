@@ -86,11 +86,11 @@ fn misses_tables(ctx: &Context, id: ShardId) -> bool {
 }
 
 /// Whether an index may be worth saving. Once a loss `is_seen`, any server that has not ended may come back with
-/// records. A node that is cut off sees no loss, so even without one, only refusals count as the pool's end.
+/// records. A node that is cut off sees no loss, so even without one, silence is not the pool's end.
 fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
     ctx.map.servers.iter().any(|(&id, row)| match is_seen {
         true => !ctx.pool.has_ended(id),
-        false if !upheld(Rule::RejoinToBequeath) => row.up && ctx.pool.is_ready(id),
-        false => row.up && !ctx.pool.refuses(id),
+        false if !upheld(Rule::StayThroughCut) => row.up && ctx.pool.is_ready(id),
+        false => row.up && !ctx.pool.seems_ended(id),
     })
 }

@@ -208,6 +208,23 @@ fn an_index_outlives_the_eviction_of_a_steward_that_is_leaving() {
     assert_survives(&["late bequests", "supplied_pages", "departures"], evicted_while_leaving);
 }
 
+/// The steward is told to leave behind a cut, which hides from it that its tables are lost.
+pub fn cut_off_while_leaving(seed: u64) -> Plan {
+    let acts = [
+        (0, Who::Subject, cut(Hosts::ALL, Way::Both, 2000)),
+        (MILLI, Who::Subject, lose_tables(seed, 50)),
+        ([2, 400, 1200][seed as usize % 3] * MILLI, Who::Subject, Fault::Leave),
+    ];
+    let mut plan = Plan { scenes: vec![at(1000, Who::Owner, &acts)], ..slow_loads(seed) };
+    (plan.load.write_percent, plan.load.span) = (0, 4 * SECOND);
+    plan
+}
+
+#[test]
+fn an_index_outlives_a_cut_behind_which_its_steward_is_told_to_leave() {
+    assert_survives(&["supplied_pages", "departures"], cut_off_while_leaving);
+}
+
 /// The heir of an evicted steward writes, loses the tables before it has loaded them, and is offered the old index.
 pub fn offered_too_late(seed: u64) -> Plan {
     let mut plan = slow_loads(seed);

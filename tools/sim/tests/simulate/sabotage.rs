@@ -42,6 +42,8 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
         Rule::ForwardOnly | Rule::WholeCircle => Some(Rule::ReuseAfterSweep),
         // A key whose ids were lost is put anew only after `accept-loss`, and here a second slot stands in for that.
         Rule::RefuseLostIds => Some(Rule::OneSlotForCopies),
+        // A node that has just woken has not heard from the pool either, and mostly stays for that.
+        Rule::RejoinToBequeath => Some(Rule::StayThroughCut),
         _ => None,
     };
     let sabotaged = |seed| run_without(hiding.into_iter().chain([rule]), &script(seed));
@@ -275,6 +277,7 @@ rules! {
     sole_bequest_unchanged: SoleBequestUnchanged, last_index::heir_dies_with_a_part;
     bequeath_no_undecided: BequeathNoUndecided, last_index::evicted;
     rejoin_to_bequeath: RejoinToBequeath, last_index::evicted_while_leaving;
+    stay_through_cut: StayThroughCut, last_index::cut_off_while_leaving;
     supply_before_start_over: SupplyBeforeStartOver, last_index::drained_with_a_stuck_write;
     trim_after_write_back: TrimAfterWriteBack, themed(Theme::LateVerbs);
     trim_after_replies: TrimAfterReplies, themed(Theme::LateVerbs);

@@ -393,9 +393,15 @@ impl<T: Token> Pool<T> {
         self.servers.iter_mut().for_each(|server| server.dial.note_refusal(link));
     }
 
-    /// Whether the server's address refuses connections, or leads to another process.
-    pub fn refuses(&self, id: ServerId) -> bool {
-        self.position(id).is_some_and(|at| self.servers[at].dial.is_refused())
+    pub fn note_listener(&mut self, link: LinkId) {
+        self.servers.iter_mut().for_each(|server| server.dial.note_listener(link));
+    }
+
+    /// Whether the server has ended, or fell silent while its host still took connections, and refuses them now.
+    /// A firewall begins to refuse them when the silence begins.
+    pub fn seems_ended(&self, id: ServerId) -> bool {
+        let dial = self.position(id).map(|at| &self.servers[at].dial);
+        self.has_ended(id) || dial.is_some_and(|dial| dial.is_refused() && dial.was_reached())
     }
 
     /// Whether the server's process is seen to have ended. Silence never shows that, and refused

@@ -1,4 +1,5 @@
 use super::*;
+use crate::channel::dial::Dial;
 use crate::context::purpose::Purpose;
 
 impl Pool<Purpose> {
@@ -54,5 +55,23 @@ fn distant_links_are_congested_only_once_they_have_queues() {
             }
         }
         assert_eq!(pool.is_congested(at(1000)), queue > 25, "{least} ms and a queue of {queue}");
+    }
+}
+
+#[test]
+fn refusals_show_an_end_after_silence_only_if_the_host_took_connections_meanwhile() {
+    for was_paused in [false, true] {
+        let (mut pool, id, now) = (Pool::<Purpose>::default(), ServerId(1), Moment::default());
+        let links = &mut Links::default();
+        pool.add_healthy(id);
+        pool.close(0, now, links);
+        let attempt = links.fresh();
+        pool.servers[0].dial = Dial::attempting(attempt);
+        if was_paused {
+            pool.note_listener(attempt);
+        }
+        pool.note_refusal(attempt);
+        pool.hung_up(0, now, links);
+        assert_eq!((pool.seems_ended(id), pool.has_ended(id)), (was_paused, false));
     }
 }

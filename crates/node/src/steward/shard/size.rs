@@ -121,6 +121,13 @@ mod tests {
         }
     }
 
+    /// A known issue. A scan's cursor has no room for a larger table's buckets.
+    #[test]
+    #[should_panic(expected = "is never converted")]
+    fn a_table_of_over_20_million_keys_is_converted() {
+        assert!(converted(2 << 20, 22_000_000, 16, 0).is_some(), "it is never converted");
+    }
+
     proptest! {
         /// Each step grows the table, or else deletes down to that many keys, if that is odd in a shortage.
         #[test]
