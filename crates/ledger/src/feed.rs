@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use hotshard_format::feed::{Group, Op, Page, Position, Selection};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::time::UnixMillis;
+use hotshard_map::Doubts;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,9 @@ pub struct Head {
     /// The file that the last block was stored in.
     #[serde(deserialize_with = "database::appended")]
     file: Option<Birth>,
+    /// In the cluster of its standing.
+    #[serde(deserialize_with = "database::appended")]
+    pub doubts: Doubts,
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
@@ -115,12 +119,17 @@ impl Block {
 
     /// One of format 1 counts as stored when the id clock began.
     pub fn kept(&self, now: Standing) -> Kept {
-        self.kept.unwrap_or(Kept {
-            since: now.whole_since.version,
+        let since = now.whole_since.version;
+        let mut kept = self.kept.unwrap_or(Kept {
+            since,
             clock: 0,
             is_unbroken: false,
             ids_until: LEAST_SPAN,
-        })
+        });
+        if now.longest_span > LEAST_SPAN && kept.clock <= now.learnt {
+            kept.ids_until = kept.ids_until.max(kept.clock + now.longest_span);
+        }
+        kept
     }
 }
 
@@ -222,8 +231,8 @@ pub struct Writer {
     stored: Head,
     /// The oldest block stays until the id clock shows this.
     held_until: u64,
-    /// It has yet to add a block to a folder that another process has written. Nothing in that shows a rollback.
-    is_restart: bool,
+    /// Consumers may have seen the next block's number, as after a restart, since nothing shows a rollback.
+    pub leaps: bool,
 }
 
 impl Writer {
@@ -242,6 +251,7 @@ impl Writer {
             standing: Standing::new(),
             skipped: 0,
             file: None,
+            doubts: Doubts::default(),
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;
@@ -264,8 +274,8 @@ impl Writer {
         if head.file.is_none() && last_time(&database)?.is_some_and(|it| Some(it) < file.time) {
             head.file = Some(Birth::default());
         }
-        let is_restart = head.identity != identity;
-        Ok(Self { database, file, witness, head, stored, held_until: 0, is_restart })
+        let leaps = head.identity != identity;
+        Ok(Self { database, file, witness, head, stored, held_until: 0, leaps })
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -278,7 +288,7 @@ impl Writer {
             block.kept = block.kept.map(|kept| Kept { is_unbroken: true, ..kept });
         }
         if block.follows_gap || !block.pages.is_empty() {
-            if std::mem::take(&mut self.is_restart) || block.follows_gap {
+            if std::mem::take(&mut self.leaps) || block.follows_gap {
                 let leap = (block.time.0 * 1000).saturating_sub(head.blocks.end);
                 (head.file, head.skipped) = (Some(self.file), head.skipped.max(leap));
             }
