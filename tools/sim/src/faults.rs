@@ -176,6 +176,7 @@ impl World {
                 self.rush(Rush { node, until, gap, batch, write_percent });
             }
             (Fault::Crash { down, silent }, _) => self.crash(host, down, silent),
+            (Fault::QuitIfFree, Host::Node(n)) => self.quit_if_free(n),
             (Fault::CrashRack { down, silent }, _) => self.crash_rack(host, down, silent),
             (Fault::Freeze(span), _) => {
                 self.pause(host, span);

@@ -50,6 +50,14 @@ impl World {
         }
     }
 
+    pub(crate) fn quit_if_free(&mut self, n: usize) {
+        let trouble = self.nodes[n].as_ref().and_then(|process| process.node.status().trouble);
+        if trouble == Some(hotshard_node::Trouble::Leaving) {
+            self.faults.leaving[n] = false;
+            self.restart(Host::Node(n), 100 * MILLI);
+        }
+    }
+
     fn request(&mut self, request: Request) -> Option<Progress> {
         let leader = self.raft.leader.filter(|&c| self.is_running(Host::Coordinator(c)))?;
         let now = self.clock(Host::Coordinator(leader));

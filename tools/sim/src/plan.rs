@@ -353,6 +353,8 @@ pub enum Fault {
     },
     /// A node leaves by its own wish, and starts again.
     Leave,
+    /// A leaving node's process ends without the coordinators' word, as when they do not answer, unless it holds a last index.
+    QuitIfFree,
     /// An operator drains a node or a memory server, and then restarts it.
     Drain,
     /// An operator accepts what an upgrade could not check. That excuses `DATALOSS`, but every key must be kept.

@@ -214,6 +214,7 @@ pub fn cut_off_while_leaving(seed: u64) -> Plan {
         (0, Who::Subject, cut(Hosts::ALL, Way::Both, 2000)),
         (MILLI, Who::Subject, lose_tables(seed, 50)),
         ([2, 400, 1200][seed as usize % 3] * MILLI, Who::Subject, Fault::Leave),
+        (1900 * MILLI, Who::Subject, Fault::QuitIfFree),
     ];
     let mut plan = Plan { scenes: vec![at(1000, Who::Owner, &acts)], ..slow_loads(seed) };
     (plan.load.write_percent, plan.load.span) = (0, 4 * SECOND);
