@@ -16,7 +16,7 @@ use crate::ids::{MapVersion, ShardId};
 use crate::rules::{Rule, upheld};
 use crate::slot::Fingerprint;
 use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
-use crate::write::{Error, IdDigest, Outcome};
+use crate::write::{Error, IdDigest, Outcome, Write};
 
 /// When an id may be forgotten: an [`Uptime`] plus [`COUNTED`].
 ///
@@ -179,9 +179,15 @@ impl Seen {
         used.was_stored_as_zero()
             && match self.use_and_ending {
                 0 | EXISTED => is_spend,
-                APPLIED => !is_spend,
+                APPLIED => !is_spend && (used == IdUse::Add) == (self.number.get() >= 0),
                 _ => !is_spend || self.number.get() >= 0,
             }
+    }
+
+    /// Whether it was stored without its use, and its ending fits a spend as well as an increment.
+    #[inline]
+    pub fn is_unclear(&self) -> bool {
+        self.use_and_ending == APPLIED + EXISTED
     }
 
     /// The ids in a chunk's value, or in what follows a record's [`Chunks`].
@@ -193,6 +199,42 @@ impl Seen {
     /// When all of these may be forgotten.
     pub fn latest(ids: &[Self]) -> Until {
         ids.iter().map(Self::until).max().unwrap_or_default()
+    }
+}
+
+/// An id, with what its key held after the one before it. Only that says anything about the use of an
+/// [unclear](Seen::is_unclear) one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub seen: Seen,
+    pub before: Option<i64>,
+}
+
+impl Found {
+    /// The one at this place in a record or a chunk. Each of those begins with the last id of the one before.
+    pub fn at(ids: &[Seen], place: usize) -> Self {
+        let is_number = |it: &&Seen| it.use_and_ending % (1 << ENDING_BITS) < FAILED;
+        let previous = ids[..place].last().filter(is_number);
+        Self { seen: ids[place], before: previous.map(|it| it.number.get()) }
+    }
+
+    /// Whether an earlier chunk may say more.
+    pub fn lacks_a_clue(&self) -> bool {
+        self.seen.is_unclear() && self.before.is_none()
+    }
+
+    /// Whether the write may be taken for a repeat. An increment is only if it explains the whole step from the id
+    /// before, or else a refund would get its spend's reply. A spend is unless such an increment explains that.
+    pub fn admits(&self, write: &Write) -> bool {
+        let explains = |by: i128| {
+            self.before.is_some_and(|it| i128::from(it) + by == i128::from(self.seen.number.get()))
+        };
+        match *write {
+            _ if !self.seen.is_unclear() => true,
+            Write::IncrementOnce { by, .. } => explains(by.into()),
+            Write::SpendOnce { amount, .. } => amount == 0 || !explains(amount.into()),
+            _ => true,
+        }
     }
 }
 
@@ -339,6 +381,8 @@ mod tests {
         let cases = [
             (30, EXISTED, IdUse::Add),
             (30, APPLIED, IdUse::Spend),
+            (30, APPLIED, IdUse::Subtract),
+            (-30, APPLIED, IdUse::Add),
             (-1, APPLIED + EXISTED, IdUse::Spend),
         ];
         for (number, ending, used) in cases {
@@ -346,12 +390,28 @@ mod tests {
         }
     }
 
-    /// A known issue. An increment from 0 to 500 left these very bytes, and its repeat must get its reply.
+    /// Whether an increment and a spend of 500 pass for the last of the writes that left these numbers.
+    fn admitted(numbers: &[i64]) -> [bool; 2] {
+        let ids = Vec::from_iter(numbers.iter().map(|&it| without_use(it, APPLIED + EXISTED)));
+        let (found, id) =
+            (Found::at(&ids, ids.len() - 1), crate::write::WriteId::new("a").unwrap());
+        [Write::IncrementOnce { id, by: 500 }, Write::SpendOnce { id, amount: 500 }]
+            .map(|it| found.admits(&it))
+    }
+
     #[test]
-    #[should_panic(expected = "the refund is swallowed")]
     fn a_refund_with_the_id_of_an_earlier_releases_spend_is_refused() {
-        let spend = without_use(500, APPLIED + EXISTED);
-        assert_eq!(spend.reply_to(IdUse::Add), Err(Error::IdReused), "the refund is swallowed");
+        for numbers in [&[500][..], &[1000, 500], &[100, 500]] {
+            assert_eq!(admitted(numbers), [false, true]);
+        }
+        assert_eq!(admitted(&[500, 1000]), [true, false]);
+    }
+
+    /// A known issue. A spend from 1,000 left these very bytes, and its repeat must get its reply.
+    #[test]
+    #[should_panic(expected = "the spend is swallowed")]
+    fn a_spend_with_the_id_of_an_earlier_releases_only_increment_is_refused() {
+        assert!(!admitted(&[500])[1], "the spend is swallowed");
     }
 
     #[test]

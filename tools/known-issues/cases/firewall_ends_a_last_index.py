@@ -1,4 +1,4 @@
-"""A firewall rejects all of a steward's traffic, two of three memory servers restart, and the steward is told to stop.
+"""A firewall cuts a steward off and refuses its connections, two of three memory servers restart, and it is told to stop.
 
 Right: it stays, since it may hold last indexes. --control: the firewall drops packets.
 """
@@ -10,7 +10,7 @@ import rig
 from connection import Connection
 
 CUT_OFF = 4243  # the group of the steward's process
-FIREWALL = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {CUT_OFF} %s; }}; }}"
+FIREWALL = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {CUT_OFF} tcp flags syn %s; meta skgid {CUT_OFF} drop; }}; }}"
 
 
 def case(control: bool) -> tuple[bool, str]:
@@ -20,7 +20,7 @@ def case(control: bool) -> tuple[bool, str]:
     with c:
         keys = [f"user:{n}" for n in range(1000)]
         Connection(bidder).surely(("SET", key, "x" * 10_000) for key in keys)
-        subprocess.run(["nft", FIREWALL % ("drop" if control else "reject")], check=True)
+        subprocess.run(["nft", FIREWALL % ("drop" if control else "reject with tcp reset")], check=True)
         rig.need(c.wait(lambda s: s["evictions"] >= 1, 30), "the steward was not evicted")
         # By now the steward has given its links up, so it cannot see these end.
         rig.sleep(6)

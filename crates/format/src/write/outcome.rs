@@ -121,4 +121,8 @@ pub enum Error {
     FieldNotAFloat,
     #[error("value is NaN or Infinity")]
     InfiniteAmount,
+    #[error(
+        "a command with this id was applied before the upgrade, and nothing shows that it was of this kind, so nothing was changed; a repeat needs nothing more, and a refund needs an id of its own"
+    )]
+    IdUnclear,
 }

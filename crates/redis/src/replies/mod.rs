@@ -258,7 +258,7 @@ fn error_code(error: Error) -> &'static str {
         Error::TryAgain | Error::TooManyIds => "TRYAGAIN",
         Error::Unknown => "UNKNOWN",
         Error::OutOfMemory => "OOM",
-        Error::DataLoss => "DATALOSS",
+        Error::DataLoss | Error::IdUnclear => "DATALOSS",
         Error::WrongType => "WRONGTYPE",
         _ => "ERR",
     }

@@ -67,6 +67,7 @@ suite!(
 suite!(
     @former from_0_2,
     V0_2,
+    scenarios::a_refund_with_the_id_of_an_earlier_spend_is_refused,
     scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
     old_tables::a_flipped_bit_that_leads_to_an_older_record_costs_no_key,
     old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
@@ -75,6 +76,7 @@ suite!(
 suite!(
     @former from_0_3,
     V0_3,
+    scenarios::a_refund_with_the_id_of_an_earlier_spend_is_refused,
     old_tables::a_slot_that_looks_emptied_in_a_cleaned_pool_is_kept_for_the_operator,
     old_tables::a_whole_table_of_disputed_slots_costs_no_value,
     old_tables::a_doubled_slot_in_a_last_table_undoes_no_later_delete,

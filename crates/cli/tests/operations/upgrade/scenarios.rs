@@ -337,3 +337,24 @@ pub fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss(release
     eventually("each repeat is answered", || stored.repeat(&mut local.redis(1)).is_empty());
     stored.assert_whole(&local);
 }
+
+/// Those releases stored no kind with an id. The spends are so many that most ids lie in chunks.
+pub fn a_refund_with_the_id_of_an_earlier_spend_is_refused(release: Release) {
+    const SPENDS: u64 = 2000;
+    let mut local = release.cluster("planner");
+    let all = |local: &Local, command: &str| {
+        let mut pipeline = redis::pipe();
+        (0..SPENDS).for_each(|id| _ = pipeline.cmd(command).arg(("budget", 5, id)));
+        pipeline.ignore_errors().query::<Vec<redis::Value>>(&mut local.redis(0)).unwrap()
+    };
+    let () = local.redis(0).set("budget", 6 * SPENDS).unwrap();
+    let first = all(&local, "HS.SPEND");
+    upgrade(&mut local);
+    eventually("each repeat gets its first reply", || all(&local, "HS.SPEND") == first);
+    for reply in all(&local, "HS.INCRBY") {
+        assert!(matches!(reply, redis::Value::ServerError(_)), "a refund answered {reply:?}");
+    }
+    assert_eq!(local.redis(0).get("budget"), Ok(SPENDS));
+    let refund = redis::cmd("HS.INCRBY").arg(("budget", 5, "refund")).query(&mut local.redis(0));
+    assert_eq!(refund, Ok(SPENDS + 5));
+}

@@ -127,6 +127,7 @@ impl<'a> Gate<'a> {
         }
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
+        let awaits_chunks = matches!(unknown, Some(Passage::Wait));
         let passage = match unknown {
             Some(passage) => passage,
             None if !can_spill => Passage::Refuse(Error::TooManyIds),
@@ -137,7 +138,14 @@ impl<'a> Gate<'a> {
             None => Passage::Wait,
         };
         // A repeat needs neither room nor any other chunk.
-        if recent.receipt.is_none() && own().all(|id| recent.find(id).is_some()) {
+        let has_receipt = recent.receipt.is_some();
+        let is_known = |id| {
+            let seen = recent.find(id);
+            seen.is_some_and(|it| {
+                !(awaits_chunks && it.is_unclear() && recent.found(it).lacks_a_clue())
+            })
+        };
+        if !has_receipt && own().all(is_known) {
             return Passage::Apply;
         }
         // A key's first id may need a tombstone.
@@ -320,7 +328,7 @@ fn recall(verdicts: impl Iterator<Item = Verdict>, recent: &mut Recent) -> bool 
     for verdict in verdicts {
         match verdict {
             Verdict::New | Verdict::Missed => {}
-            Verdict::Seen(seen) => recent.recall(seen),
+            Verdict::Seen(found) => recent.recall(found),
             Verdict::Open => is_open = true,
         }
     }

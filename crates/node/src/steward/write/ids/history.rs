@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{BatchNumber, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
+use hotshard_format::seen::{Chunks, Found, Horizon, Seen, Until};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
 use hotshard_wire::prefetch::prefetch;
@@ -43,7 +43,7 @@ pub enum Need<'a> {
 /// What is known of an id.
 pub enum Verdict {
     New,
-    Seen(Seen),
+    Seen(Found),
     /// The filter has it in a chunk that is gone.
     Missed,
     /// A chunk has to be read first.
@@ -66,7 +66,7 @@ pub struct History {
     /// The chunks that are being read, each with the ids that the filter says it may hold.
     reading: FxHashMap<u64, FxHashSet<IdDigest>>,
     /// What those reads showed.
-    found: FxHashMap<(IdDigest, u64), Option<Seen>>,
+    found: FxHashMap<(IdDigest, u64), Option<Found>>,
     gone: FxHashSet<u64>,
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
@@ -251,8 +251,14 @@ impl History {
         for number in own.into_iter().flatten().chain(told) {
             match self.found.get(&(id, number)) {
                 // The other entries of its write may have gone with an earlier chunk.
-                Some(Some(seen)) if seen.until().has_come(self.horizon) => continue,
-                Some(Some(seen)) => return Verdict::Seen(*seen),
+                Some(Some(it)) if it.seen.until().has_come(self.horizon) => continue,
+                Some(&Some(it)) if it.lacks_a_clue() => {
+                    if !matches!(verdict, Verdict::Open) {
+                        verdict = Verdict::Seen(it);
+                    }
+                    continue;
+                }
+                Some(&Some(it)) => return Verdict::Seen(it),
                 Some(None) => {
                     if matches!(verdict, Verdict::New) && self.gone.contains(&number) {
                         verdict = Verdict::Missed;
@@ -271,7 +277,11 @@ impl History {
 
     /// The chunk in which a [check](Self::check) has found just this entry.
     pub fn chunk_of(&self, seen: Seen) -> Option<u64> {
-        self.found.iter().filter(|it| *it.1 == Some(seen)).map(|((_, number), _)| *number).max()
+        self.found
+            .iter()
+            .filter(|it| it.1.is_some_and(|it| it.seen == seen))
+            .map(|((_, number), _)| *number)
+            .max()
     }
 
     /// Forgets what reads have shown, once no write waits for it.
@@ -340,8 +350,8 @@ impl History {
         }
         if !sought.is_empty() {
             self.found.extend(sought.iter().map(|&id| ((id, number), None)));
-            let held = ids.iter().filter(|seen| sought.contains(&seen.id()));
-            self.found.extend(held.map(|seen| ((seen.id(), number), Some(*seen))));
+            let held = (0..ids.len()).filter(|&at| sought.contains(&ids[at].id()));
+            self.found.extend(held.map(|at| ((ids[at].id(), number), Some(Found::at(ids, at)))));
         }
     }
 

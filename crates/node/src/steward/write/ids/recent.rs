@@ -1,7 +1,7 @@
 //! The ids in a key's own record, as one group of writes changes them.
 
 use hotshard_format::record::Record;
-use hotshard_format::seen::{Chunks, Horizon, LossMark, Seen, Until};
+use hotshard_format::seen::{Chunks, Found, Horizon, LossMark, Seen, Until};
 use hotshard_format::time::Uptime;
 use hotshard_format::write::IdDigest;
 use rustc_hash::FxHashMap;
@@ -29,6 +29,8 @@ pub struct Recent {
     searches: usize,
     /// The ids that were found in chunks, and after many searches all the others too.
     table: FxHashMap<IdDigest, Seen>,
+    /// For the unclear ids that were found in chunks: what the key held before.
+    clues: FxHashMap<IdDigest, i64>,
 }
 
 fn stand_in(ctx: &Context) -> u64 {
@@ -86,7 +88,7 @@ impl Recent {
         let Some(place) = place else { return false };
         self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()]
             .copy_from_slice(seen.as_bytes());
-        self.recall(seen);
+        self.recall(Found { seen, before: None });
         true
     }
 
@@ -164,8 +166,17 @@ impl Recent {
     }
 
     /// Makes an id from a chunk known to [`Self::find`].
-    pub fn recall(&mut self, seen: Seen) {
+    pub fn recall(&mut self, Found { seen, before }: Found) {
         self.table.insert(seen.id(), seen);
+        self.clues.extend(before.filter(|_| seen.is_unclear()).map(|it| (seen.id(), it)));
+    }
+
+    /// All that is known of an id that [`Self::find`] has given.
+    #[cold]
+    pub fn found(&self, seen: Seen) -> Found {
+        let place = self.list().iter().position(|it| *it == seen);
+        let listed = place.and_then(|place| Found::at(self.list(), place).before);
+        Found { seen, before: listed.or(self.clues.get(&seen.id()).copied()) }
     }
 
     #[inline]

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use hotshard_format::seen::{Horizon, Seen};
+use hotshard_format::seen::{Found, Horizon, Seen};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,7 +21,7 @@ pub struct Search {
     end: u64,
     unasked: Range<u64>,
     reading: FxHashSet<u64>,
-    sought: FxHashMap<IdDigest, Option<Seen>>,
+    sought: FxHashMap<IdDigest, Option<Found>>,
     missing: usize,
     horizon: Horizon,
     /// Both replicas of a chunk are gone, so no id can be called new.
@@ -51,7 +51,7 @@ impl Search {
     }
 
     pub fn bytes(&self) -> u64 {
-        (size_of::<Self>() + self.sought.capacity() * size_of::<(IdDigest, Option<Seen>)>()) as u64
+        (size_of::<Self>() + self.sought.capacity() * size_of::<(IdDigest, Option<Found>)>()) as u64
     }
 
     /// Whether this is about the chunks that the key's record names.
@@ -84,9 +84,12 @@ impl Search {
         let before = self.missing;
         self.reading.remove(&number);
         self.lost |= ids.is_none();
-        for seen in ids.unwrap_or_default().iter().filter(|it| !it.until().has_come(self.horizon)) {
-            if let Some(found @ None) = self.sought.get_mut(&seen.id()) {
-                (*found, self.missing) = (Some(*seen), self.missing - 1);
+        let ids = ids.unwrap_or_default();
+        for at in (0..ids.len()).filter(|&at| !ids[at].until().has_come(self.horizon)) {
+            if let Some(known) = self.sought.get_mut(&ids[at].id())
+                && known.is_none_or(|it| it.lacks_a_clue())
+            {
+                self.missing -= usize::from(!known.insert(Found::at(ids, at)).lacks_a_clue());
             }
         }
         self.missing < before || self.is_over()
@@ -94,7 +97,7 @@ impl Search {
 
     pub fn check(&self, id: IdDigest) -> Verdict {
         match self.sought.get(&id) {
-            Some(Some(seen)) => Verdict::Seen(*seen),
+            Some(&Some(it)) if self.is_over() || !it.lacks_a_clue() => Verdict::Seen(it),
             Some(None) if self.is_over() => Verdict::New,
             _ => Verdict::Open,
         }
