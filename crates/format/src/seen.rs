@@ -190,6 +190,11 @@ impl Seen {
         self.use_and_ending == APPLIED + EXISTED
     }
 
+    /// What its write left in the key, if it was stored without its use and did not fail.
+    pub fn left(&self) -> Option<i64> {
+        (self.use_and_ending < FAILED).then(|| self.number.get())
+    }
+
     /// The ids in a chunk's value, or in what follows a record's [`Chunks`].
     #[inline]
     pub fn all_in(bytes: &[u8]) -> &[Self] {
@@ -208,19 +213,20 @@ impl Seen {
 pub struct Found {
     pub seen: Seen,
     pub before: Option<i64>,
+    /// The id before it, if there is one, is in an earlier chunk.
+    pub is_first: bool,
 }
 
 impl Found {
-    /// The one at this place in a record or a chunk. Each of those begins with the last id of the one before.
+    /// The one at this place in a record or a chunk.
     pub fn at(ids: &[Seen], place: usize) -> Self {
-        let is_number = |it: &&Seen| it.use_and_ending % (1 << ENDING_BITS) < FAILED;
-        let previous = ids[..place].last().filter(is_number);
-        Self { seen: ids[place], before: previous.map(|it| it.number.get()) }
+        let before = ids[..place].last().and_then(Seen::left);
+        Self { seen: ids[place], before, is_first: place == 0 }
     }
 
     /// Whether an earlier chunk may say more.
     pub fn lacks_a_clue(&self) -> bool {
-        self.seen.is_unclear() && self.before.is_none()
+        self.seen.is_unclear() && self.is_first && self.before.is_none()
     }
 
     /// Whether the write may be taken for a repeat. An increment is only if it explains the whole step from the id
@@ -395,7 +401,7 @@ mod tests {
         let ids = Vec::from_iter(numbers.iter().map(|&it| without_use(it, APPLIED + EXISTED)));
         let (found, id) =
             (Found::at(&ids, ids.len() - 1), crate::write::WriteId::new("a").unwrap());
-        [Write::IncrementOnce { id, by: 500 }, Write::SpendOnce { id, amount: 500 }]
+        [Write::IncrementOnce { id, by: 500, expiry: Default::default() }, Write::SpendOnce { id, amount: 500 }]
             .map(|it| found.admits(&it))
     }
 

@@ -8,6 +8,7 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 | [cut-off-node-stops-with-a-last-index](cut-off-node-stops-with-a-last-index.md) | 2027-01-09 | A node that was cut off stopped with its last indexes. |
 | [dataloss-for-keys-that-come-back](dataloss-for-keys-that-come-back.md) | 2027-01-09 | Keys answered `DATALOSS` while a paused node still had their index. |
 | [healed-cut-gives-up-a-last-index](healed-cut-gives-up-a-last-index.md) | 2027-01-09 | A cut that healed made the leader give up a live node's last indexes. |
+| [drain-waits-for-an-upgrade](drain-waits-for-an-upgrade.md) | 2027-01-10 | A drain neither ended nor was refused in a stalled upgrade. |
 | [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. Replaced by [bequests](../../design/tables/bequests.md). |
 | [last-index-and-a-third-failure](last-index-and-a-third-failure.md) | 2027-01-09 | A last index can still be lost by a third failure (open). |
 | [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value. Replaced by [converting-tables](../../design/tables/converting-tables.md). |

@@ -23,9 +23,16 @@ Such a node now stays unless every server that its map shows as up refuses conne
 ## What it costs, and what it does not cover
 
 - A steward that is cut off, or whose cluster's hosts are switched off, needs a second signal even if nothing is lost. Dropping such a `Store` can take 10 s.
-- If a firewall makes the cut by refusing connections to every server, the node still stops.
+
+## Behind a firewall, 2027-01-10
+
+A review found that a firewall which refuses connections passed for the pool's end. Refusals now count only if the other end closed the last link that worked, or if its host took a connection since, as that of a paused process does.
+`tools/known-issues/cases/firewall_ends_a_last_index.py` shows it, and stopped the node before. A rule of `reject` for all packets did not show it there, so the case resets only new connections.
+
+A firewall that also resets open links sends what an ended process sends, and so does one that begins while the servers are paused. To stay then would keep the nodes of every ended cluster from stopping.
+`a_firewall_that_resets_an_open_link_does_not_show_its_servers_end` in `crates/node/src/channel/pool/tests.rs` is expected to fail.
 
 ## A rule that the fix hid
 
 With the fix, `sabotage::rejoin_to_bequeath` searched for four minutes and found no failing run, since a cut-off node now stayed even with that rule off.
-Staying through a cut is part of joining again to hand indexes on, so the rule's switch now covers both.
+Each now has its own switch, and the test of joining again runs with the other off. The first test of `Rule::StayThroughCut` found nothing, because a simulated node never gave up on the coordinators as the command does. `Fault::QuitIfFree` does that.

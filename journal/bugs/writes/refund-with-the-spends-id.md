@@ -66,4 +66,17 @@ and the random plans and the scripts about ids have the reuse.
 
 No fix can keep both promises. On 0.3.0, `SET k 1000` with `HS.SPEND k 500 a` leaves the same bytes as `SET k 0` with `HS.INCRBY k 500 a`. After the upgrade, `HS.INCRBY k 500 a` must be refused in the first case and answer 500 in the second.
 
-Some endings do tell the kinds apart: only a spend is refused, and only an increment makes a key or applies with a negative result. Those ids now refuse the other kind. For the rest, `a_refund_with_the_id_of_an_earlier_releases_spend_is_refused` in `crates/format/src/seen.rs` is expected to fail.
+Some endings do tell the kinds apart: only a spend is refused, and only an increment makes a key or applies with a negative result. Those ids now refuse the other kind.
+
+## A refund with such an id is refused, 2027-01-10
+
+A key's ids lie in the order of their writes, each with the number that it left. So an increment that meets an unclear id is now taken for its repeat only if its amount is the whole step from the id before.
+Otherwise it gets `IdUnclear`, which changes nothing and says that a command with this id was applied. `IdReused` would have advised a new id, and so a second increment. A spend is refused if an increment of its amount explains the step.
+
+The first version looked for the id before only in the same chunk, since a chunk begins with the last id of the one before. The upgrade test of 0.2.0 then had honest repeats refused. The steward now notes the last number of each such chunk (`steward/write/ids/seams.rs`).
+
+The test is `a_refund_with_the_id_of_an_earlier_spend_is_refused` in `crates/cli/tests/operations/upgrade/scenarios.rs`.
+
+The cost is that an honest repeat of an increment is refused if it was the first id of a key that existed, if it names another amount, or if a write without an id came just before it.
+Two wrong answers remain: a spend that reuses an increment's id with no such step to go by, and a refund whose spend followed a top-up of just twice its amount. To end them, every repeat of an applied spend or increment would have to be refused across the upgrade, which is when clients repeat.
+`a_spend_with_the_id_of_an_earlier_releases_only_increment_is_refused` in `crates/format/src/seen.rs` is expected to fail.

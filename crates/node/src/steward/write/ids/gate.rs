@@ -232,6 +232,10 @@ impl<'a> Gate<'a> {
         let mut is_missed = false;
         let is_open =
             recall(verdicts.inspect(|it| is_missed |= matches!(it, Verdict::Missed)), recent);
+        let is_open = is_open || recent.begins_unclear() && !history.is_loaded();
+        if !is_open {
+            recent.join(&history.seams);
+        }
         history.awaited |= is_open;
         let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
         let is_lost = history.lost || has_gaps;
@@ -253,6 +257,9 @@ impl<'a> Gate<'a> {
         let Some(search) = &mut self.search else { return Some(Passage::Wait) };
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
+        if !is_open {
+            recent.join(&search.seams);
+        }
         let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
         let is_uncharged =
             !search.lost && search.gaps.are_harmless(ctx.map.last_forfeit, recent.list());

@@ -15,6 +15,7 @@ use super::filter::{BYTES_FOR_ID, Filter};
 use super::gaps::Gaps;
 use super::giver::Giver;
 use super::recent::Recent;
+use super::seams::Seams;
 
 /// The most chunks of one key that are being read.
 const READS: usize = 256;
@@ -74,6 +75,7 @@ pub struct History {
     /// The accepted loss that a ledger had made up for when the chunks were first read.
     pub restored: Option<MapVersion>,
     pub gaps: Gaps,
+    pub seams: Seams,
     /// The filter lacks the ids of a chunk that was gone before it could be read.
     pub is_partial: bool,
     /// The key's key queue waits for a chunk.
@@ -107,6 +109,7 @@ impl History {
             lost: false,
             restored: None,
             gaps: Gaps::default(),
+            seams: Seams::default(),
             is_partial: false,
             gone: FxHashSet::default(),
             awaited: false,
@@ -211,6 +214,7 @@ impl History {
 
     fn add(&mut self, number: u64, ids: &[Seen], seed: u64) {
         let (live, until) = (self.numbers(), Seen::latest(ids));
+        self.seams.read(number, ids);
         ids.iter().for_each(|seen| self.filter.insert(seen.id().short(seed), number, &live));
         self.chunks[(number - self.first) as usize] = Chunk { until, ids: ids.len() as u32 };
         (self.ids, self.until) = (self.ids + ids.len() as u32, self.until.max(until));
@@ -252,10 +256,12 @@ impl History {
             match self.found.get(&(id, number)) {
                 // The other entries of its write may have gone with an earlier chunk.
                 Some(Some(it)) if it.seen.until().has_come(self.horizon) => continue,
+                // Later releases repeat a chunk's last id in the next, so the one before may have it too.
                 Some(&Some(it)) if it.lacks_a_clue() => {
-                    if !matches!(verdict, Verdict::Open) {
-                        verdict = Verdict::Seen(it);
-                    }
+                    verdict = match self.unread > 0 || matches!(verdict, Verdict::Open) {
+                        true => Verdict::Open,
+                        false => Verdict::Seen(self.seams.join(it, number)),
+                    };
                     continue;
                 }
                 Some(&Some(it)) => return Verdict::Seen(it),

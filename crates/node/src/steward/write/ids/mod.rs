@@ -14,6 +14,7 @@ mod history;
 mod ration;
 mod recent;
 mod restoring;
+mod seams;
 mod search;
 
 use std::time::Duration;

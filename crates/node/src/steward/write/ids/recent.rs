@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::gaps::STAND_IN;
+use super::seams::Seams;
 use super::{forgetting_time, lost_until};
 use crate::context::Context;
 
@@ -88,7 +89,7 @@ impl Recent {
         let Some(place) = place else { return false };
         self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()]
             .copy_from_slice(seen.as_bytes());
-        self.recall(Found { seen, before: None });
+        self.recall(Found::at(&[seen], 0));
         true
     }
 
@@ -166,7 +167,7 @@ impl Recent {
     }
 
     /// Makes an id from a chunk known to [`Self::find`].
-    pub fn recall(&mut self, Found { seen, before }: Found) {
+    pub fn recall(&mut self, Found { seen, before, .. }: Found) {
         self.table.insert(seen.id(), seen);
         self.clues.extend(before.filter(|_| seen.is_unclear()).map(|it| (seen.id(), it)));
     }
@@ -176,7 +177,25 @@ impl Recent {
     pub fn found(&self, seen: Seen) -> Found {
         let place = self.list().iter().position(|it| *it == seen);
         let listed = place.and_then(|place| Found::at(self.list(), place).before);
-        Found { seen, before: listed.or(self.clues.get(&seen.id()).copied()) }
+        Found {
+            seen,
+            before: listed.or(self.clues.get(&seen.id()).copied()),
+            is_first: place == Some(0),
+        }
+    }
+
+    /// Whether the record's first id has its clue in the last chunk.
+    #[inline]
+    pub fn begins_unclear(&self) -> bool {
+        self.list().first().is_some_and(Seen::is_unclear)
+    }
+
+    /// Takes that clue, unless a chunk has the id itself.
+    #[inline]
+    pub fn join(&mut self, seams: &Seams) {
+        if self.begins_unclear() && self.found(self.list()[0]).lacks_a_clue() {
+            self.recall(seams.join(Found::at(self.list(), 0), self.chunks().numbers().end));
+        }
     }
 
     #[inline]
