@@ -191,4 +191,6 @@ pub(crate) enum Step {
     NodeGone(Incarnation),
     /// Ends the wait of each of these shards' tables that its ruling settles.
     RuleOnTables(Vec<(ShardId, crate::Ruling)>),
+    /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
+    AwaitHolder(Incarnation, hotshard_map::Applicant),
 }

@@ -73,6 +73,7 @@ impl Control {
         let mut leases = Leases::new(seed, now.moment);
         leases.follow(&state.map, clock.at(now.moment));
         let mut roll = Roll::default();
+        roll.awaited.clone_from(&state.awaited);
         roll.follow(&state.map, now.moment);
         let (group, moves, ages, stock) = Default::default();
         let second = Second::new(&state.map, now.moment);
@@ -113,6 +114,7 @@ impl Control {
         let tag = command.tag;
         let (delta, moved) = state.apply_and_list_moves(command);
         stock.applied(state, awake);
+        roll.awaited.clone_from(&state.awaited);
         if let Some(leader) = &mut self.leader {
             leader.applied(tag, awake);
         }
@@ -131,6 +133,7 @@ impl Control {
         let awake = self.shared.clock.advance(now.moment);
         self.shared.leases.follow(&state.map, awake);
         self.shared.roll.follow(&state.map, now.moment);
+        self.shared.roll.awaited.clone_from(&state.awaited);
         self.shared.state = state;
         self.feed.forget_history();
         if self.leader.take().is_some() {

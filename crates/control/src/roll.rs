@@ -39,6 +39,8 @@ struct Contact {
 #[derive(Debug, Default)]
 pub(crate) struct Roll {
     lives: BTreeMap<Incarnation, Life>,
+    /// As the replicated state has them.
+    pub awaited: BTreeMap<Incarnation, Applicant>,
 }
 
 impl Roll {
@@ -87,16 +89,16 @@ impl Roll {
         }
     }
 
-    /// Whether the process of an evicted life may still run. It does not if it has closed its link and opened no
-    /// other, or if another process has its address. One that was never heard here is not waited for.
-    pub fn may_return(&self, id: Incarnation, now: Moment) -> bool {
-        let Some(first) = self.lives.get(&id) else { return false };
-        let mut later = self.lives.range(id..);
-        let is_there = |(_, life): &(_, &Life)| life.applicant.address == first.applicant.address;
-        let (newest, life) = later.rfind(is_there).expect("its own life is among them");
-        let nonces = std::iter::successors(Some(first.applicant.nonce), |it| {
-            Some(Applicant::next_nonce(*it))
-        });
+    /// The process of an evicted life, if it may still run. It does not if it has closed its link and opened no
+    /// other, or if another process has its address. One that no leader has heard is not waited for.
+    pub fn may_return(&self, id: Incarnation, now: Moment) -> Option<&Applicant> {
+        let first = self.lives.get(&id).map(|life| &life.applicant).or(self.awaited.get(&id))?;
+        let is_there = |(_, life): &(_, &Life)| life.applicant.address == first.address;
+        let Some((newest, life)) = self.lives.range(id..).rfind(is_there) else {
+            return Some(first);
+        };
+        let nonces =
+            std::iter::successors(Some(first.nonce), |it| Some(Applicant::next_nonce(*it)));
         let is_same =
             nonces.take((newest.0 - id.0) as usize + 1).any(|it| it == life.applicant.nonce);
         let has_ended = |contact: Contact| {
@@ -105,13 +107,13 @@ impl Roll {
                 |at| if at - contact.sent_after < LEASE { Duration::ZERO } else { LINK_SILENCE };
             contact.hung_up.is_some_and(|at| now - at >= patience(at))
         };
-        is_same && !life.contact.is_some_and(has_ended)
+        (is_same && !life.contact.is_some_and(has_ended)).then_some(first)
     }
 
     /// The addresses of the evicted nodes that may come back with a last index.
     pub fn awaited_holders(&self, map: &Map, now: Moment) -> Vec<String> {
-        let holders = map.index_holders().into_iter().filter(|id| self.may_return(*id, now));
-        holders.map(|id| self.lives[&id].applicant.address.clone()).collect()
+        let holders = map.index_holders().into_iter();
+        holders.filter_map(|id| Some(self.may_return(id, now)?.address.clone())).collect()
     }
 
     /// The nodes that have not been shown to run since `asked`, apart from those that were gone by then or have

@@ -401,8 +401,11 @@ mod tests {
         let ids = Vec::from_iter(numbers.iter().map(|&it| without_use(it, APPLIED + EXISTED)));
         let (found, id) =
             (Found::at(&ids, ids.len() - 1), crate::write::WriteId::new("a").unwrap());
-        [Write::IncrementOnce { id, by: 500, expiry: Default::default() }, Write::SpendOnce { id, amount: 500 }]
-            .map(|it| found.admits(&it))
+        [
+            Write::IncrementOnce { id, by: 500, expiry: Default::default() },
+            Write::SpendOnce { id, amount: 500 },
+        ]
+        .map(|it| found.admits(&it))
     }
 
     #[test]

@@ -130,9 +130,13 @@ impl MemberWatch {
             steps.push(Step::Evicting(id));
         }
         self.watch_recoveries(view, steps);
-        let holders = view.map.index_holders();
-        let gone = holders.into_iter().filter(|id| !view.roll.may_return(*id, view.now));
-        steps.extend(gone.map(Step::NodeGone));
+        for id in view.map.index_holders() {
+            match view.roll.may_return(id, view.now) {
+                None => steps.push(Step::NodeGone(id)),
+                Some(_) if view.state.awaited.contains_key(&id) => {}
+                Some(applicant) => steps.push(Step::AwaitHolder(id, applicant.clone())),
+            }
+        }
     }
 
     /// Whether its eviction is decided, though the map may not show that yet.

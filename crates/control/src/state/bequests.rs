@@ -86,6 +86,8 @@ impl State {
                 self.end_stranded(id);
             }
         }
+        let holders = self.map.index_holders();
+        self.awaited.retain(|id, _| holders.contains(id));
     }
 
     pub(super) fn node_gone(&mut self, holder: Incarnation) {

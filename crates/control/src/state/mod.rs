@@ -80,6 +80,8 @@ pub struct State {
     leads: BTreeMap<Incarnation, u64>,
     /// For each evicted node that still has shards, the start that they will get.
     next_starts: BTreeMap<Incarnation, u64>,
+    /// The holders of stranded indexes that a leader has heard, and so waits for. Its successors may never have.
+    pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -256,6 +258,7 @@ impl State {
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::Restore(step) => self.restore_step(step),
+            Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),

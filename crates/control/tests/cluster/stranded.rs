@@ -43,6 +43,24 @@ fn a_silent_node_is_waited_for_by_any_leader_until_it_is_given_up() {
 }
 
 #[test]
+fn a_silent_node_is_waited_for_by_a_leader_that_has_restarted_since() {
+    let mut cluster = after_an_eviction(false);
+    cluster.coordinators[1] = cluster.start(1);
+    cluster.run(ms(1000));
+    let now = cluster.now;
+    cluster.coordinators[1].control.caught_up(now);
+    cluster.elect(1);
+    cluster.run(ms(2000));
+    assert_eq!(
+        accept_loss(&mut cluster, false),
+        Err(Refusal::MayHoldIndexes(vec!["node-0".into()]))
+    );
+    cluster.nodes[0] = Node::new(0, u64::MAX);
+    cluster.nodes[0].applicant.as_mut().unwrap().nonce = 77;
+    cluster.within(ms(1000), |it| it.map().index_holders().is_empty());
+}
+
+#[test]
 fn a_node_that_has_ended_or_restarted_is_not_waited_for() {
     assert!(after_an_eviction(true).map().index_holders().is_empty());
     let mut cluster = after_an_eviction(false);

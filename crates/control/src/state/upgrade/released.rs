@@ -118,6 +118,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         racks_are_waived: false,
         turned_owned,
         leads: Default::default(),
+        awaited: Default::default(),
         next_starts: Default::default(),
         effects: Effects::default(),
     }
