@@ -126,3 +126,11 @@ pub enum Error {
     )]
     IdUnclear,
 }
+
+impl Error {
+    /// The error for a request that changes nothing, and so leaves nothing in doubt.
+    #[doc(hidden)]
+    pub fn of_read(self) -> Self {
+        if self == Self::Unknown { Self::TryAgain } else { self }
+    }
+}

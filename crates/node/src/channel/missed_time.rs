@@ -101,13 +101,14 @@ impl MissedTime {
         self.freezes.iter().filter(|(known, _)| *known >= made).map(|(_, length)| *length).sum()
     }
 
-    /// Whether every freeze up to `moment` has been noticed. If not, the servers' clocks are soon read.
+    /// Whether every freeze up to `moment` has been noticed, even one that took the coordinators too.
+    /// If not, the servers' clocks are soon read.
     #[inline]
     pub fn check_until(&mut self, moment: Moment) -> bool {
         if self.watched < moment {
             self.watching = Every::default();
         }
-        moment <= self.known_until()
+        moment <= self.known_until().min(self.shown_by_pool())
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -204,7 +205,8 @@ impl MissedTime {
             return None;
         }
         let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
-        self.freezes.extend((!is_drift).then_some((Moment::NEVER, missed)));
+        // What drift explains may be a freeze all the same, so only the wall clock is spared.
+        self.freezes.push_back((Moment::NEVER, missed));
         Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
     }
 
@@ -289,6 +291,16 @@ mod tests {
     }
 
     #[test]
+    fn a_coordinator_alone_cannot_rule_a_freeze_out() {
+        let mut missed = MissedTime::default();
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        missed.heard(SECOND, at(200), [at(200), at(200)]);
+        assert!(!missed.check_until(at(150)));
+        missed.heard(FIRST, at(210), [at(210), at(210)]);
+        assert!(missed.check_until(at(150)));
+    }
+
+    #[test]
     fn a_slow_reply_neither_shows_a_freeze_nor_hides_one() {
         let mut missed = MissedTime::default();
         missed.heard(FIRST, at(100), [at(100), at(100)]);
@@ -303,6 +315,7 @@ mod tests {
         missed.heard(FIRST, at(100), [at(100), at(100)]);
         let stop = missed.heard(FIRST, at(16_300), [at(15_100), at(15_100)]).unwrap();
         assert_eq!((missed.total(), stop.frozen), (Duration::from_millis(1200), Duration::ZERO));
+        assert_eq!(missed.frozen_since(at(15_100)), stop.missed, "writes must allow for one");
         let stop = missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]).unwrap();
         assert_eq!(stop.frozen, Duration::from_secs(1));
     }
