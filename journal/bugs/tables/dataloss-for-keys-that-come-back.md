@@ -36,5 +36,11 @@ No heir changes such a shard meanwhile. So the index now also outlasts the death
 
 - No cleaning round ends while an index is stranded, so a busy pool fills until the node is back or given up.
 - If a node's host loses power together with its tables' servers and the coordinators run on, `accept-loss` needs `--give-up-down-servers`, unless the node starts again at the same address.
-- A leader that has restarted since it could last have heard the node does not wait for it. Otherwise every full power cut would need that flag.
-- Tables that are lost only after the shard was dealt out strand nothing. In these two cases a key can still come back after `DATALOSS`, with its right value.
+- A node that no leader has heard since the coordinators started is not waited for. Otherwise every full power cut would need that flag.
+- Tables that are lost only after the shard was dealt out strand nothing. No code was written for that: it needs a mark for every shard of every evicted owner.
+  `a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loaded_them` is expected to fail. In these two cases a key can still come back after `DATALOSS`, with its right value.
+
+## A leader that had restarted, 2027-01-10
+
+A review found that such a leader gave the holder up at once, since only each coordinator's own roll said who may return. A leader now puts the address and nonce of each holder that it waits for into the replicated state (`Step::AwaitHolder`).
+The test is `a_silent_node_is_waited_for_by_a_leader_that_has_restarted_since`. The cost is that a holder which ends while no coordinator runs has to be started again at its address, or given up.

@@ -60,6 +60,21 @@ fn a_silent_node_is_waited_for_by_a_leader_that_has_restarted_since() {
     cluster.within(ms(1000), |it| it.map().index_holders().is_empty());
 }
 
+/// A known issue. Only an index whose tables were out of reach at the eviction is stranded.
+#[test]
+#[should_panic(expected = "nobody waits for its index")]
+fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loaded_them() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(500));
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
+    let silent = cluster.nodes[0].id.unwrap();
+    cluster.nodes[0].running = false;
+    cluster.within(ms(5000), |it| it.map().shards.iter().all(|it| it.placement.steward != silent));
+    cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
+    cluster.within(ms(3000), |it| it.map().shards.iter().all(|it| it.tables.are_lost()));
+    assert!(cluster.map().index_holders().contains(&silent), "nobody waits for its index");
+}
+
 #[test]
 fn a_node_that_has_ended_or_restarted_is_not_waited_for() {
     assert!(after_an_eviction(true).map().index_holders().is_empty());

@@ -237,6 +237,14 @@ mod tests {
         assert!(audit(&[(5, old)], &[log[0], (9, 5, new, "900")]).0);
     }
 
+    /// A known issue. The logs are those of a key that was never deleted.
+    #[test]
+    #[should_panic(expected = "the deleted key comes back")]
+    fn a_stray_slot_is_not_borne_out_once_its_delete_is_cleaned_away() {
+        let stray = used(0, 1);
+        assert!(!audit(&[(6, stray)], &[(1, 5, stray, "1")]).0, "the deleted key comes back");
+    }
+
     #[test]
     fn a_delete_counts_only_in_the_tables_whose_position_it_names() {
         let (slot, delete) = (used(0, 1), Slot::UNUSED.with_version(2));

@@ -135,3 +135,21 @@ impl Bequests {
         ctx.peers.send(heir, &Message::Supply(id, epoch, page, slots));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::with_tables;
+    use super::*;
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the part is dropped")]
+    fn a_part_of_a_last_index_is_kept_for_the_heir() {
+        let (id, mut ctx, mut bequests) = (ShardId(0), with_tables([]), Bequests::default());
+        ctx.map.shards[0].tables.buckets = 128;
+        let mut shard = ShardState::new(id, ctx.shard(id), true);
+        shard.index.install_page(0, &[]);
+        bequests.add(shard, []);
+        assert_eq!(bequests.shards().next(), Some(id), "the part is dropped");
+    }
+}
