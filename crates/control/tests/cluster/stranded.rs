@@ -71,7 +71,7 @@ fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loa
     cluster.nodes[0].running = false;
     cluster.within(ms(5000), |it| it.map().shards.iter().all(|it| it.placement.steward != silent));
     cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
-    cluster.within(ms(3000), |it| it.map().shards.iter().all(|it| it.tables.are_lost()));
+    cluster.within(ms(3000), |it| it.status().memory_servers == 0);
     assert!(cluster.map().index_holders().contains(&silent), "nobody waits for its index");
 }
 
