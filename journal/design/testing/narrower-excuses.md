@@ -14,12 +14,12 @@ One shard that awaited `accept-loss`, or one unreadable record, excused errors o
 
 | Error | Its excuse |
 |---|---|
-| `DATALOSS` | That shard has a loss in the map, then or later. |
+| `DATALOSS` | That shard has a loss in the map at some time of the run. |
 | `TRYAGAIN` for a lone former table | It is that shard's table, at that time. |
 | A failure under fixed cuts | That shard has a record with no good replica in reach. |
 | Any | Both replicas of something were destroyed. This still covers every key for the rest of the run. |
 
-Our first draft asked that the map show the loss at the time of the error. About 10 of 117 seeds failed, since a steward refuses before its report is committed. So `DATALOSS` is judged at the end of the run.
+Our first draft asked that the map show the loss at the time of the error. About 10 of 117 seeds failed, since a steward refuses before its report is committed. So `DATALOSS` is judged at the end of the run. Ending the excuse at the acceptance failed one seed of a script, so it lasts, as the refusal of ids after a loss does.
 
 Seed 700025 with `--damage` then failed, because no node served every key in time under its cuts. We first blamed two hashes, whose `WRONGTYPE` the check took for a failure. That was a fault too, but not this one.
 The answer came 33 ms late, as it waited for a record that was out of reach. So while some shard lacks a record, the other shards must be served by the batch's deadline, which is up to 0.5 s later.

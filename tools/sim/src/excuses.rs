@@ -141,10 +141,9 @@ impl Excuses {
         onsets.any(|&(_, from, _)| (from..=from + AFTERMATH).contains(&end))
     }
 
-    /// Whether the map had a loss in that shard at a job's call or after it. A steward refuses before it reports one.
-    pub fn explain_loss(&self, shard: Option<ShardId>, call: Nanos) -> bool {
-        let lasts = |until: Nanos| call <= until.saturating_add(RETRANSMISSION + AFTERMATH);
-        times_of(&self.unaccepted, shard).any(|(_, until)| lasts(until))
+    /// Whether the map ever had a loss in that shard. A steward refuses before it reports one, and ids stay refused after.
+    pub fn explain_loss(&self, shard: Option<ShardId>) -> bool {
+        times_of(&self.unaccepted, shard).next().is_some()
     }
 
     /// Whether a job with the longest deadline may end in `error`. With no `shard`, it needs them all.

@@ -257,7 +257,7 @@ impl World {
     /// Each `DATALOSS` needs a loss in its own shard, which the map may have shown only later.
     pub(crate) fn check_losses(&self) -> Result<(), Failure> {
         let mut losses = self.ledger.losses.iter();
-        match losses.find(|(shard, call, _)| !self.faults.excuses.explain_loss(*shard, *call)) {
+        match losses.find(|(shard, ..)| !self.faults.excuses.explain_loss(*shard)) {
             Some((_, at, detail)) => {
                 Err(Failure { check: Check::Explained, at: *at, detail: detail.clone() })
             }
