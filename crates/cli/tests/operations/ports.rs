@@ -1,11 +1,12 @@
 //! A process can be started while its killed predecessor still holds the ports, or before names resolve.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 
-use hotshard_cluster::{PortRange, Signal};
+use hotshard_cluster::{PortRange, Role, Signal};
 
-use crate::support::{Running, eventually, hotshard};
+use crate::support::{Local, PATIENCE, Running, eventually, hotshard};
 
 #[test]
 fn every_role_waits_for_each_of_its_ports() {
@@ -50,4 +51,13 @@ fn nodes_and_ledgers_wait_for_the_names_of_the_coordinators() {
         });
         process.stop(Signal::TERM);
     }
+}
+
+#[test]
+fn a_caller_that_says_nothing_does_not_keep_a_coordinators_port() {
+    let local = Local::start();
+    let mut silent =
+        TcpStream::connect(local.cluster.process(Role::Coordinator, 0).address).unwrap();
+    silent.set_read_timeout(Some(PATIENCE)).unwrap();
+    silent.read_to_end(&mut Vec::new()).expect("the coordinator closes it");
 }

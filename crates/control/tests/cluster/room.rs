@@ -92,3 +92,11 @@ fn repair_ends_while_puts_outrun_the_cleaner() {
     });
     assert_eq!(cluster.world.records.refused, 0);
 }
+
+#[test]
+fn a_pool_of_two_servers_is_warned_of_however_empty_it_is() {
+    let mut cluster = Cluster::formed(&Shape { servers: 2, ..Shape::default() });
+    cluster.run(ms(3000));
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|it| it.contains("none can be lost")), "{warnings:?}");
+}
