@@ -388,6 +388,13 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
     stored.change(&local);
     kill(&mut local, everything_but_the_pool());
     upgrade_with_last_table(&mut local, 0);
+    // The old nodes count until they are evicted, and the restarted server is at first only down.
+    eventually("the old nodes are recovered, and each table is alone", || {
+        let status = local.json("status");
+        status["evictions"] == 2 * NODES
+            && status["shards_recovering"] == 0
+            && problems(&local).contains("8 shards have only one table")
+    });
     let report = local.json("accept-loss --unchecked-logs keep");
     assert!(report["were_lost"].as_u64() > Some(0) && report["disputed"] == 0, "{report}");
     local.wait_serving();
