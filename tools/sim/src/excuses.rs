@@ -90,6 +90,10 @@ impl Excuses {
         self.wall_steps.push((host, millis));
     }
 
+    pub fn was_crowded(&self) -> bool {
+        self.troubles.iter().any(|(trouble, ..)| *trouble == Trouble::Short(Space::Crowded))
+    }
+
     /// How early and how late a key may expire. One clock that is ahead must make no difference, and
     /// while the nodes' clocks are right, nor may any delay or one coordinator's clock.
     pub fn expiry_slack(&self) -> [Nanos; 2] {

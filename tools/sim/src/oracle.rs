@@ -173,6 +173,8 @@ impl World {
             !map.is_written(id)
                 || row.tables.is_former()
                     && map.globals.space == Space::Ample
+                    // Such a pool can stay so near its limit that a conversion would crowd it again.
+                    && !(self.workload.load.overfull && self.faults.excuses.was_crowded())
                     && self.faults.pool_format == hotshard_format::POOL_FORMAT
         }) && !self.faults.excuses.data_lost
         {
