@@ -103,7 +103,8 @@ fn a_gap_hides_ids_for_as_long_as_the_nodes_remember_them() {
 #[test]
 fn the_ids_of_format_1_last_as_long_as_the_nodes_remember_them() {
     let (mut folder, span) = (Folder::new(), Duration::from_secs(600));
-    // Such a block does not say when its ids end.
+    // Such a block does not say when its ids end, and its folder counts on the usual span.
+    folder.writer.head.standing.keep(Some(Duration::ZERO), false);
     folder.writer.commit(spend(0, b"a", Some(9)), ALL, 0).unwrap();
     folder.writer.head.standing.learn_span(span);
     folder.span = span;

@@ -90,6 +90,11 @@ fn restore_without_the_logs_of_ended_nodes(signal: Signal) {
         store.with_map(have_aged) == Some(true)
     });
     store.leave(PATIENCE);
+    // On a crowded host a node may have been evicted, which is the other case.
+    if signal == Signal::TERM && local.json("status")["evictions"] != 0 {
+        drop(local);
+        return restore_without_the_logs_of_ended_nodes(signal);
+    }
     let orphans = lose_pool_and_nodes(&mut local, 0);
     local.cluster.restart(Role::Ledger, 0).unwrap();
     settle(&local);
