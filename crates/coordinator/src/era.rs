@@ -137,7 +137,7 @@ impl Watch {
             let by_half = times.get(servers.len().div_ceil(2) - 1).copied();
             if by_half > known.visited {
                 known.visited = by_half;
-                known.anchors = known.read.keys().copied().collect();
+                known.anchors = servers.iter().map(|(_, it)| *it).collect();
             }
             known.touched = known.touched.max(known.anchors.contains(&server).then_some(asked));
             known.consulted |= known.visited.is_some();
@@ -326,6 +326,20 @@ async fn visit_all(shared: &Shared, era: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lone_server_counts_only_if_it_did_when_half_were_last_read() {
+        let watch = Watch::default();
+        let list = |count| Some((1..=count).map(|it| (String::new(), it)).collect());
+        watch.known.lock().servers = list(3);
+        (1..=2).for_each(|it| watch.note(it, 0, Moment(10)));
+        watch.known.lock().servers = list(7);
+        let touched = [(4, 20), (3, 30)].map(|(server, at)| {
+            watch.note(server, 0, Moment(at));
+            watch.known.lock().touched
+        });
+        assert_eq!(touched, [Some(Moment(10)), Some(Moment(30))]);
+    }
 
     #[test]
     fn assurance_takes_half_of_the_servers_and_is_as_old_as_their_oldest_reading() {

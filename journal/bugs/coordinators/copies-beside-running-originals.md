@@ -25,6 +25,9 @@ Coordinators without a server keep their members and send them the map, so no la
 Commit `7a83b5f9` asked half of the pool for every lease. It passed the case, and was replaced for two reasons, both found by reading.
 With two of three servers away, it would have stopped the reads that the third can answer. And a side with two of five servers could leave out one that was down and empty, and so have half again.
 
+The fix itself had two faults at first. A lone server counted only if it had itself been read before, and the new test failed in 2 of 10 runs, probably for that reason or because it cut the links before the third server was in the map.
+And an upgrade from 0.2.0, which made no claims, could have waited for a server that was away. That was found by reading.
+
 ## The tests
 
 The case `copies_beside_running_coordinators` held in 3 of 3 runs. It used to read one key, which often missed the bug.

@@ -410,6 +410,9 @@ fn all_that_are_cut_from_the_pool_grant_no_lease_until_one_server_answers() {
     let _servers = Vec::from_iter(group.cluster.servers.iter().map(|it| memory_server(it)));
     group.start_all();
     formed(&group);
+    let has_pool = |id| group.view(id).status.memory_servers == 3;
+    eventually("all know the pool", || (0..3).all(has_pool).then_some(()));
+    come_to_rest(&group, &[0, 1, 2]);
     let grants_lease = |address| {
         let grant = eventually("it answers", || Node::join(&group).ask_for_lease(address).ok());
         grant.lease_from.is_some()
