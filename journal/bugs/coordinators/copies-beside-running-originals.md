@@ -25,8 +25,10 @@ Coordinators without a server keep their members and send them the map, so no la
 Commit `7a83b5f9` asked half of the pool for every lease. It passed the case, and was replaced for two reasons, both found by reading.
 With two of three servers away, it would have stopped the reads that the third can answer. And a side with two of five servers could leave out one that was down and empty, and so have half again.
 
-The fix itself had two faults at first. A lone server counted only if it had itself been read before, and the new test failed in 2 of 10 runs, probably for that reason or because it cut the links before the third server was in the map.
-And an upgrade from 0.2.0, which made no claims, could have waited for a server that was away. That was found by reading.
+The fix itself had two faults at first. A lone server counted only if it had itself been read before. And an upgrade from 0.2.0, which made no claims, could have waited for a server that was away. Both were found by reading.
+
+The originals' new test failed in 6 of 40 runs, and the first of those faults was wrongly blamed. It healed the link to a fixed server, which at times was the empty one, and so did not count. It now picks one with data, and passed 30 of 30 runs.
+That leaves a pool of two, so only a unit test in `era.rs` is aimed at a lone server that is under half.
 
 ## The tests
 

@@ -426,7 +426,10 @@ fn all_that_are_cut_from_the_pool_grant_no_lease_until_one_server_answers() {
         |id| group.view(id).status.problems.concat().contains("whether it has been replaced");
     eventually("all say why", || (0..3).all(says_why).then_some(()));
     assert!(!group.addresses.iter().any(|address| grants_lease(address)));
-    blind::heal(&group, &[0, 1, 2], &group.cluster.servers[..1]);
+    // One that is down and empty does not count.
+    let servers = group.view(0).status.server_list;
+    let used = servers.into_iter().max_by_key(|it| it.segments + it.tables).unwrap();
+    blind::heal(&group, &[0, 1, 2], &[used.address]);
     for address in &group.addresses {
         eventually("it grants a lease", || grants_lease(address).then_some(()));
     }
