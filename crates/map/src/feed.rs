@@ -9,7 +9,7 @@ use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId, ShardId
 use serde::{Deserialize, Serialize};
 
 use crate::map::set;
-use crate::{Map, Restores, Segment};
+use crate::{Map, Restores, Segment, StubChange, Stubs};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
@@ -28,6 +28,9 @@ pub struct Feed {
     pub passed: BTreeMap<Topic, Vec<ShardId>>,
     /// The longest that any node has remembered ids, if that is longer than usual. A gap may hide ids for as long.
     pub ids_span: Duration,
+    pub stubs: Stubs,
+    /// The prefixes of the ledgers that were taken out, until they are back or their keys are given up.
+    pub dropped: BTreeMap<LedgerId, Vec<Vec<u8>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +88,8 @@ pub enum FeedChange {
     /// Adds to [`Feed::passed`].
     Passed(Topic, Vec<ShardId>),
     IdsSpan(Duration),
+    Stub(StubChange),
+    Dropped(LedgerId, Option<Vec<Vec<u8>>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +110,8 @@ pub enum FeedProposal {
     Probe(LedgerId, MapVersion),
     /// Raises [`Feed::ids_span`].
     IdsSpan(Duration),
+    /// The twin that this version began is a stub, and its segment's batches reach at least to `end`. It is dropped.
+    Outgrown { segment: SegmentId, begun: MapVersion, end: u32 },
 }
 
 impl Feed {
@@ -145,6 +152,8 @@ impl Feed {
                 set(&mut self.items, topic, row);
             }
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
+            FeedChange::Stub(change) => self.stubs.change(change),
+            FeedChange::Dropped(id, prefixes) => set(&mut self.dropped, id, prefixes),
             FeedChange::Restored(all) => self.restored = all,
             FeedChange::IdsSpan(span) => self.ids_span = span,
             FeedChange::Restores(all) => self.restores = all,

@@ -2,7 +2,7 @@
 
 use hotshard_format::batch::{Entry, Stored, Update};
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::footer::Footer;
+use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::record::Record;
 use hotshard_map::{Change, Delta, Extent, SegmentState};
 
@@ -23,6 +23,8 @@ impl World {
                 continue;
             };
             self.tally.add("twins adopted", 1);
+            let is_stub = self.map().feed.stubs.length(twin.extent).is_some();
+            self.tally.add("stubs adopted", is_stub.into());
             self.tally
                 .add("kept segments copied", matches!(row.state, SegmentState::Kept(_)).into());
             let start = Address { segment, born: row.born, offset: 0 };
@@ -39,18 +41,24 @@ impl World {
         }
     }
 
+    /// The replica may just have left the map.
+    fn extent_bytes(&self, replica: &Extent) -> usize {
+        let stub = [self.map(), &self.map_before].map(|map| map.feed.stubs.length(*replica));
+        stub[0].or(stub[1]).unwrap_or(self.setup.segment_bytes) as usize
+    }
+
     /// A replica's bytes, if its server still runs.
     fn bytes_of(&self, replica: &Extent) -> Option<&[u8]> {
         self.map().servers.get(&replica.server)?;
         let (s, base) = self.place_of(replica)?;
         let region = self.servers[s].as_ref()?.region.bytes();
-        Some(&region[base as usize..][..self.setup.segment_bytes as usize])
+        Some(&region[base as usize..][..self.extent_bytes(replica)])
     }
 
     pub(crate) fn footer(&self, replica: &Extent, start: Address) -> Option<Footer> {
         let at = Footer::address(start, self.setup.segment_bytes);
         let checksums = Checksums::new(self.map().settings.seed);
-        Footer::decode(&self.bytes_of(replica)?[at.offset as usize..], at, &checksums)
+        Footer::decode(self.bytes_of(replica)?.last_chunk::<FOOTER>()?, at, &checksums)
     }
 
     /// Where the run of undamaged batches ends that begins `at` this address.

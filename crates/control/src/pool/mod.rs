@@ -93,7 +93,7 @@ impl Pool {
     pub fn retire(&mut self, extent: Extent, content: Content, version: MapVersion, map: &Map) {
         let arena = self.arena(extent.server);
         let bytes = match content {
-            Content::Segment => map.settings.segment_bytes.into(),
+            Content::Segment => map.extent_bytes(extent).into(),
             Content::Table { bytes } => {
                 arena.table_bytes -= bytes;
                 bytes

@@ -51,13 +51,25 @@ impl Pool {
         Some([first, second].map(|server| self.take_block(server, ONE)))
     }
 
-    /// Takes one block to go with the replica on `beside`, where that leaves `least` segments free.
-    pub fn take_twin(&mut self, map: &Map, beside: ServerId, least: u64) -> Option<Extent> {
+    /// Takes a block or a stub to go with the replica on `beside`, where a block would leave `least` segments free.
+    pub fn take_twin(
+        &mut self,
+        map: &Map,
+        beside: ServerId,
+        bytes: u32,
+        least: u64,
+    ) -> Option<Extent> {
         let homes = Vec::from_iter(self.homes_for_twin(map, beside, least));
         homes.first()?;
-        self.earn_credit(map);
+        let is_stub = bytes < map.settings.segment_bytes;
+        if !is_stub {
+            self.earn_credit(map);
+        }
         let order = self.rank(homes, map, &[], 0);
         let server = self.second(beside, &order, map).unwrap_or(order[0].1);
+        if is_stub {
+            return Some(Extent { server, offset: self.arena(server).holes.take(bytes.into())? });
+        }
         // Credit is earned for two replicas at a time.
         Some(self.take_block(server, 2 * ONE))
     }

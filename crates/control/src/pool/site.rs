@@ -26,7 +26,7 @@ impl Site {
 impl Pool {
     /// Whether this replica of a segment is in the way of a table.
     pub fn is_in_site(&self, replica: &Extent, map: &Map) -> bool {
-        let block = replica.offset..replica.offset + u64::from(map.settings.segment_bytes);
+        let block = replica.offset..replica.offset + u64::from(map.extent_bytes(*replica));
         !self.arenas[&replica.server].site.overlap(&block).is_empty()
     }
 }

@@ -44,11 +44,12 @@ impl Repairer {
     ) {
         steps.extend(self.copiers.relieve(view, reports));
         self.backlog.follow(view, overdue(view, servers).map(|(homes, _)| homes).collect());
-        if self.backlog.is_empty() {
+        let mut oversized = oversized(view.map).peekable();
+        if self.backlog.is_empty() && oversized.peek().is_none() {
             return;
         }
         let mut has_room = BTreeMap::new();
-        let segments = self.backlog.by_ref().filter(|id| {
+        let segments = self.backlog.by_ref().chain(oversized).filter(|id| {
             staying_replica(*id, view.map).is_some_and(|beside| {
                 let look = || view.state.pool.has_room_for_twin(view.map, beside.server, least);
                 *has_room.entry(beside.server).or_insert_with(look)
@@ -85,6 +86,12 @@ pub(crate) fn retained(map: &Map) -> impl Iterator<Item = Homes> {
     let is_worth_it = |id| map.globals.space == Space::Ample && !map.is_marked(Mark::Flawed(id));
     let all = map.feed.retained.iter().filter(move |(id, _)| is_worth_it(**id));
     all.map(|(_, row)| Homes::of(&row.replicas)).filter(|homes| homes.readable(map))
+}
+
+/// The retained segments that wait for a stub. One that is short of a replica gets it by repair.
+fn oversized(map: &Map) -> impl Iterator<Item = SegmentId> {
+    let all = map.feed.retained.iter().take_while(|_| map.globals.space == Space::Ample);
+    all.filter(|(id, row)| map.is_oversized(**id) && map.is_whole(&row.replicas)).map(|(id, _)| *id)
 }
 
 /// The free segments that repair has yet to take. A replica that only changes racks gives its room back.

@@ -150,7 +150,12 @@ impl State {
 
     pub(super) fn retire_block(&mut self, extent: Extent) {
         let version = self.barrier();
+        self.retire_block_at(extent, version);
+    }
+
+    pub(super) fn retire_block_at(&mut self, extent: Extent, version: MapVersion) {
         self.pool.retire(extent, Content::Segment, version, &self.map);
+        self.forget_stub(extent);
     }
 
     pub(super) fn begin_round(

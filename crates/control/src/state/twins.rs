@@ -1,19 +1,21 @@
-//! A twin's life: allocated for a segment that needs repair, and then adopted as a replica or dropped.
+//! A twin's life: allocated for a segment that needs repair or a stub, and then adopted as a replica or dropped.
 //!
 //! An extent that leaves the map here is retired like any other. So a copier that is paused or evicted
 //! cannot write to memory that is in use again, and an old map reads the former replica unharmed.
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, Twin};
+use hotshard_map::{
+    Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, StubChange, Twin,
+};
 
 use super::{Homes, Kind, State};
-use crate::pool::{Content, usable};
+use crate::pool::usable;
 
 /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
 /// counts is added to a sealed or kept segment, and a victim is about to be freed.
 pub(crate) fn staying_replica(id: SegmentId, map: &Map) -> Option<Extent> {
-    let row = repairable(id, map).filter(|row| can_be_repaired(row, map))?;
+    let row = repairable(id, map).filter(|row| wants_twin(id, row, map))?;
     let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
     let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
     best_replica(row, map).filter(|_| is_still && is_free)
@@ -24,14 +26,14 @@ fn repairable(id: SegmentId, map: &Map) -> Option<&Segment> {
     if map.before(Rules::V0_5) { map.segment(id) } else { map.log_segment(id) }
 }
 
-fn can_be_repaired(row: &Segment, map: &Map) -> bool {
-    !map.is_whole(&row.replicas) && Homes::of(&row.replicas).readable(map)
+fn wants_twin(id: SegmentId, row: &Segment, map: &Map) -> bool {
+    (!map.is_whole(&row.replicas) || map.is_oversized(id)) && Homes::of(&row.replicas).readable(map)
 }
 
 fn best_replica(row: &Segment, map: &Map) -> Option<Extent> {
     row.replicas.iter().copied().min_by_key(|replica| {
         let server = &map.servers[&replica.server];
-        (!server.up, server.draining)
+        (!server.up, server.draining, map.extent_bytes(*replica))
     })
 }
 
@@ -39,10 +41,14 @@ impl State {
     /// Gives each segment a twin for its copier, where that leaves `least` segments free.
     pub(super) fn begin_twins(&mut self, orders: &[(SegmentId, Incarnation)], least: u64) {
         for &(id, copier) in orders {
+            let bytes = self.map.needed_bytes(id);
             if self.may_propose(copier)
                 && let Some(beside) = staying_replica(id, &self.map)
-                && let Some(extent) = self.pool.take_twin(&self.map, beside.server, least)
+                && let Some(extent) = self.pool.take_twin(&self.map, beside.server, bytes, least)
             {
+                if bytes < self.map.settings.segment_bytes {
+                    self.change_stub(StubChange::Length(extent, Some(bytes)));
+                }
                 let twin = Twin { begun: self.next_version(), extent, copier };
                 self.change(Change::Twin(id, Some(twin)));
                 self.map.globals.twins_begun += 1;
@@ -57,6 +63,7 @@ impl State {
             };
             let row = self.map.log_segment(id).expect("a twin of use has a segment").clone();
             let stays = best_replica(&row, &self.map).expect("and that has a replica");
+            self.tally.segments_repaired += u64::from(!self.map.is_whole(&row.replicas));
             row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_replaced(*it));
             let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
             self.change(Change::Twin(id, None));
@@ -65,7 +72,6 @@ impl State {
                 Some(_) => self.put_segment(id, row),
                 None => self.change(Change::Feed(FeedChange::Retained(id, row))),
             }
-            self.tally.segments_repaired += 1;
         }
     }
 
@@ -75,13 +81,30 @@ impl State {
         if self.map.servers[&extent.server].up || self.map.before(Rules::V0_5) {
             self.retire_block(extent);
         } else {
-            self.pool.retire(extent, Content::Segment, self.next_version(), &self.map);
+            self.retire_block_at(extent, self.next_version());
         }
     }
 
     pub(super) fn flawed(&mut self, id: SegmentId, begun: MapVersion) {
         if self.twin(id, begun).is_some() {
             self.set_mark(Mark::Flawed(id), true);
+        }
+    }
+
+    pub(super) fn outgrown(&mut self, id: SegmentId, begun: MapVersion, end: u32) {
+        if self.twin(id, begun).is_some() && self.map.feed.retained.contains_key(&id) {
+            self.change_stub(StubChange::End(id, Some(end)));
+            self.drop_twins(|_, of, _| of == id);
+        }
+    }
+
+    pub(super) fn change_stub(&mut self, change: StubChange) {
+        self.change(Change::Feed(FeedChange::Stub(change)));
+    }
+
+    pub(super) fn forget_stub(&mut self, extent: Extent) {
+        if self.map.feed.stubs.length(extent).is_some() {
+            self.change_stub(StubChange::Length(extent, None));
         }
     }
 
@@ -100,6 +123,7 @@ impl State {
             if self.map.servers.contains_key(&extent.server) {
                 self.retire_block(extent);
             }
+            self.forget_stub(extent);
             self.change(Change::Twin(id, None));
         }
     }
@@ -109,8 +133,16 @@ impl State {
     }
 
     fn is_of_use(&self, id: SegmentId, twin: &Twin) -> bool {
-        repairable(id, &self.map).is_some_and(|row| can_be_repaired(row, &self.map))
-            && self.map.servers.get(&twin.extent.server).is_some_and(usable)
+        let map = &self.map;
+        // A stub may lie beside the replica that it is to replace, and a fault can make that the one to stay.
+        let suits = |stays: Extent| {
+            !map.feed.retained.contains_key(&id)
+                || map.servers[&stays.server].draining
+                || map.are_apart(stays.server, twin.extent.server)
+        };
+        let row = repairable(id, map).filter(|row| wants_twin(id, row, map));
+        map.servers.get(&twin.extent.server).is_some_and(usable)
+            && row.and_then(|row| best_replica(row, map)).is_some_and(suits)
             && !self.map.is_marked(Mark::Flawed(id))
             && self.may_propose(twin.copier)
     }

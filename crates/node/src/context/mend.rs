@@ -1,6 +1,7 @@
 //! Writing good bytes over a replica that has failed a check.
 
 use hotshard_format::checksum::Address;
+use hotshard_format::footer::Footer;
 use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
 use hotshard_map::Extent;
@@ -73,15 +74,31 @@ impl Context {
     /// earlier write under way, and every evicted node is fenced and has lost its connections. So a
     /// read that comes back while this holds saw the segment, and a write that leaves hits it.
     pub fn replica_offset(&self, server: ServerId, at: Address) -> Option<u64> {
+        let replica = self.replica(server, at)?;
+        let is_footer = at == Footer::address(at, self.map.settings.segment_bytes);
+        let offset = if is_footer { self.map.batch_room(replica) } else { at.offset };
+        Some(replica.offset + u64::from(offset))
+    }
+
+    /// The extent on this server of the segment that `at` is in, on the same terms.
+    pub fn replica(&self, server: ServerId, at: Address) -> Option<Extent> {
         let row = self.map.log_segment(at.segment).filter(|row| row.born == at.born)?;
-        let replica = row.replicas.iter().find(|replica| replica.server == server)?;
-        (!self.pool.fenced).then_some(replica.offset + u64::from(at.offset))
+        row.replicas.iter().find(|it| it.server == server && !self.pool.fenced).copied()
+    }
+
+    /// How many of the `length` bytes from `at` on lie past the batches of a stub, where the memory is not its own.
+    pub fn past_stub(&self, server: ServerId, at: Address, length: u32) -> u32 {
+        let stub = self.replica(server, at).filter(|it| self.map.feed.stubs.length(*it).is_some());
+        stub.map_or(0, |it| {
+            length.saturating_sub(self.map.batch_room(it).saturating_sub(at.offset))
+        })
     }
 
     /// Replaces a damaged record or batch with the `good` bytes, which have passed their check at
     /// that address. Nobody waits for it: if the write is lost, the next reader mends it.
     pub fn mend(&mut self, server: ServerId, at: Address, good: &[u8]) {
-        let Some(offset) = self.replica_offset(server, at) else { return };
+        let fits = self.past_stub(server, at, good.len() as u32) == 0;
+        let Some(offset) = self.replica_offset(server, at).filter(|_| fits) else { return };
         self.counters.damaged_records += 1;
         tracing::warn!(%server, segment = %at.segment, at.offset, "mending a damaged replica");
         let _ = self.pool.send(server, &[Verb::Write { offset, bytes: good }], Purpose::Nothing);

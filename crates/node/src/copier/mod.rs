@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::Proposal;
+use hotshard_map::{FeedProposal, Proposal};
 
 use crate::context::Context;
 use crate::pace::Every;
@@ -44,25 +44,28 @@ impl Copier {
             self.follow(ctx);
         }
         self.tempo.follow(ctx);
-        let (mut twins, mut flawed) = (Vec::new(), Vec::new());
+        let (mut twins, mut failed) = (Vec::new(), Vec::new());
         let mut under_way = 0;
         for (&(begun, segment), transfer) in &mut self.transfers {
             match transfer.poll(ctx, &mut self.tempo) {
                 Some(Outcome::Written) => twins.push((segment, begun)),
-                Some(Outcome::Flawed) => flawed.push(Proposal::Flawed { segment, begun }),
+                Some(Outcome::Flawed) => failed.push(Proposal::Flawed { segment, begun }),
+                Some(Outcome::Outgrown(end)) => {
+                    failed.push(Proposal::Feed(FeedProposal::Outgrown { segment, begun, end }));
+                }
                 None => under_way += 1,
             }
             if under_way == AT_ONCE {
                 break;
             }
         }
-        let ended = twins.len() + flawed.len();
+        let ended = twins.len() + failed.len();
         if std::mem::replace(&mut self.ended, ended) < ended {
             self.proposing.reset();
         }
         if ended > 0 && self.proposing.proposal_due(ctx.now) {
             ctx.proposals.extend((!twins.is_empty()).then_some(Proposal::Copied { twins }));
-            ctx.proposals.append(&mut flawed);
+            ctx.proposals.append(&mut failed);
         }
     }
 

@@ -25,6 +25,8 @@ const IN_FLIGHT: usize = 2;
 pub enum Outcome {
     Written,
     Flawed,
+    /// The twin is a stub, and the batches reach at least this far.
+    Outgrown(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,10 +37,13 @@ enum Stage {
     /// They and the footer are on their way.
     Sent,
     Flawed,
+    Outgrown(u32),
 }
 
 pub struct Transfer {
     target: Extent,
+    /// How far batches can reach in it, if it is a stub.
+    stub_room: Option<u32>,
     stage: Stage,
     reader: LogReader,
     /// The checked bytes that are yet to be sent, and where they belong.
@@ -55,7 +60,8 @@ impl Transfer {
         let stays = |id| ctx.map.servers.get(&id).is_some_and(Server::is_usable);
         let reader = LogReader::new(&ctx.map, next, |id| (!stays(id), ctx.pool.rank(id)));
         let (reader, (unsent, writes)) = (reader.in_pieces_of(PIECE), Default::default());
-        Self { target, stage: Stage::Reading, reader, unsent, next, writes }
+        let stub_room = ctx.map.feed.stubs.length(target).map(|_| ctx.map.batch_room(target));
+        Self { target, stub_room, stage: Stage::Reading, reader, unsent, next, writes }
     }
 
     pub fn poll(&mut self, ctx: &mut Context, tempo: &mut Tempo) -> Option<Outcome> {
@@ -71,6 +77,7 @@ impl Transfer {
         match self.stage {
             Stage::Sent if self.writes.is_empty() => Some(Outcome::Written),
             Stage::Flawed => Some(Outcome::Flawed),
+            Stage::Outgrown(end) => Some(Outcome::Outgrown(end)),
             _ => None,
         }
     }
@@ -81,12 +88,29 @@ impl Transfer {
             match self.reader.next(ctx) {
                 // The map drops the twin of a segment that is lost or freed.
                 None | Some(Found::Lost | Found::Freed) => return,
-                Some(Found::Batch(batch)) if batch.is_whole => self.unsent.extend(&batch.bytes),
+                Some(Found::Batch(batch)) if batch.is_whole => self.take(&batch.bytes),
+                Some(_) if self.awaits_replica(ctx) => return,
                 Some(Found::End) if self.reader.is_at_footed_end() => self.stage = Stage::Read,
                 Some(_) if upheld(Rule::WholeTwin) => self.stage = Stage::Flawed,
                 Some(_) => self.stage = Stage::Read,
             }
         }
+    }
+
+    fn take(&mut self, batch: &[u8]) {
+        let end = self.reader.place().offset;
+        if self.stub_room.is_some_and(|room| end > room) {
+            self.stage =
+                Stage::Outgrown(self.reader.footers().map(|it| it.end).fold(end, u32::max));
+        } else {
+            self.unsent.extend(batch);
+        }
+    }
+
+    /// A stub replaces a good replica, which may have the only copy of a dead steward's last batches.
+    fn awaits_replica(&self, ctx: &Context) -> bool {
+        let is_up = |id| ctx.map.servers.get(id).is_some_and(|row| row.up);
+        self.stub_room.is_some() && self.reader.unasked.iter().any(is_up)
     }
 
     /// Sends the next piece if it may, and with the last one the footer.
@@ -104,11 +128,11 @@ impl Transfer {
         );
         let footer = Footer { end: end.offset, ..Footer::default() }.encode(foot, &ctx.checksums);
         let Extent { server, offset: start } = self.target;
-        let write =
-            |at: Address, bytes| Verb::Write { offset: start + u64::from(at.offset), bytes };
+        let write = |at: u32, bytes| Verb::Write { offset: start + u64::from(at), bytes };
         // A write has no result, so the read tells its answer from a broken link.
-        let piece = write(self.next, &self.unsent[..length]);
-        let verbs = [ctx.pool.fence_read(), piece, write(foot, &footer)];
+        let piece = write(self.next.offset, &self.unsent[..length]);
+        let verbs =
+            [ctx.pool.fence_read(), piece, write(self.stub_room.unwrap_or(foot.offset), &footer)];
         let (verbs, reply) = (&verbs[..2 + usize::from(is_last)], Reply::default());
         ctx.pool.send(server, verbs, Purpose::Log(reply.clone())).then_some(())?;
         self.writes.push_back(reply);

@@ -134,7 +134,7 @@ impl LogReader {
     /// Reads from `at` to the end of the log, from the server with the lowest `rank` if it can.
     pub fn new<R: Ord>(map: &Map, at: Address, rank: impl Fn(ServerId) -> R) -> Self {
         let extents = map.log_segment(at.segment).into_iter().flat_map(|row| &row.replicas);
-        let mut replicas: ArrayVec<_, 2> = extents.map(|it| Replica::new(it.server)).collect();
+        let mut replicas: ArrayVec<_, 2> = extents.copied().map(Replica::new).collect();
         replicas.sort_by_key(|replica| rank(replica.server));
         let (unasked, corrector) = Default::default();
         Self {
@@ -274,11 +274,12 @@ impl LogReader {
     /// What was read from a replica that has left the map may be another segment's bytes. Repair may have
     /// put another in its place.
     fn follow_map(&mut self, ctx: &Context) {
-        self.replicas.retain(|replica| ctx.replica_offset(replica.server, self.at).is_some());
-        for extent in ctx.map.segment(self.at.segment).into_iter().flat_map(|row| &row.replicas) {
+        self.replicas.retain(|replica| replica.is_in_map(ctx, self.at));
+        let row = ctx.map.log_segment(self.at.segment);
+        for extent in row.into_iter().flat_map(|row| &row.replicas) {
             let is_new = self.takes_new && self.servers().all(|server| server != extent.server);
             if is_new && ctx.replica_offset(extent.server, self.at).is_some() {
-                self.replicas.push(Replica::new(extent.server));
+                self.replicas.push(Replica::new(*extent));
             }
         }
     }

@@ -5,6 +5,7 @@ use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
+use hotshard_map::Extent;
 use hotshard_wire::frame::MAX_BODY;
 use hotshard_wire::verb::Verb;
 
@@ -43,11 +44,15 @@ pub struct Wanting(pub u32);
 
 pub struct Replica {
     pub server: ServerId,
+    /// Where it lies there. A stub may take its place on the same server.
+    start: u64,
     /// The offset in the segment at which `bytes` begin.
     from: u32,
     bytes: Vec<u8>,
     /// The read of what follows `bytes`.
     reply: Option<Reply>,
+    /// The zeros that follow that reply, for what a stub leaves out.
+    padding: u32,
     /// Where a batch is known to have been written before `bytes` were read.
     written: Option<u32>,
     /// The segment's footer, once its place has been read.
@@ -56,16 +61,22 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(server: ServerId) -> Self {
+    pub fn new(Extent { server, offset: start }: Extent) -> Self {
         Self {
             server,
+            start,
             from: 0,
             bytes: Vec::new(),
             reply: None,
+            padding: 0,
             written: None,
             footer: None,
             footer_reply: None,
         }
+    }
+
+    pub fn is_in_map(&self, ctx: &Context, at: Address) -> bool {
+        ctx.replica(self.server, at).is_some_and(|it| it.offset == self.start)
     }
 
     pub fn footer(&self) -> Option<Footer> {
@@ -94,9 +105,16 @@ impl Replica {
         }
         if let Some(bytes) = self.reply.as_ref().and_then(Reply::get) {
             self.bytes.extend_from_slice(bytes);
+            if !bytes.is_empty() {
+                self.pad();
+            }
             self.reply = None;
         }
         self.reply.is_some() || self.footer_reply.is_some()
+    }
+
+    fn pad(&mut self) {
+        self.bytes.resize(self.bytes.len() + self.padding as usize, 0);
     }
 
     /// The bytes that are at hand from `at` on.
@@ -115,7 +133,13 @@ impl Replica {
         self.bytes.drain(..self.bytes.len() - kept);
         self.from = at.offset;
         let length = length.saturating_sub(kept as u32).min(most);
-        self.reply = self.read(ctx, at.plus(kept as u32), length);
+        let next = at.plus(kept as u32);
+        self.padding = ctx.past_stub(self.server, next, length);
+        self.reply = self.read(ctx, next, length - self.padding);
+        if self.padding == length && length > 0 {
+            self.pad();
+            ctx.wake_at(ctx.now);
+        }
         if self.reply.is_some() { length } else { 0 }
     }
 

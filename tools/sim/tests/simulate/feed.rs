@@ -151,3 +151,24 @@ fn what_is_kept_for_a_ledger_is_repaired_between_two_lost_servers() {
         plan
     });
 }
+
+/// Each restart seals segments with a few pages. Whole, they would take far more than the feed's share.
+#[test]
+fn a_few_changes_are_kept_for_a_ledger_however_many_servers_restart() {
+    const RESTARTS: u64 = 12;
+    let counts = assert_passes(feed_seeds(3), |seed| {
+        let mut plan = followed(seed);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (256 << 10, 24 << 20);
+        (plan.load.rate, plan.load.most_value_bytes) = (100, 64);
+        let span = 1500 * (RESTARTS + 1);
+        plan.load.span = span * MILLI;
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(span))])];
+        plan.scenes.extend((1..=RESTARTS).map(|nth| {
+            let lost = server((seed + nth) as usize % 3);
+            at(1500 * nth, lost, &[(0, lost, crash(100))])
+        }));
+        plan
+    })
+    .counts;
+    assert!(counts["stubs adopted"] > RESTARTS, "{counts:#?}");
+}

@@ -6,7 +6,8 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space,
+    StubChange, Topic,
 };
 
 use super::State;
@@ -18,7 +19,7 @@ const SHARE_IN_NEED: u64 = 128;
 /// A ledger counts its ids up from a random number of 63 bits, and takes far fewer than this.
 const IDS_OF_A_PROCESS: u64 = 1 << 20;
 const LEAST_SEGMENTS: u64 = 2;
-/// Every member has the items in its map, so there are at most this many beside the retained ones.
+/// Every member has the items in its map, so there are at most this many beside one for each retained block.
 const MOST_ITEMS: usize = 1 << 17;
 
 impl State {
@@ -53,6 +54,7 @@ impl State {
                     self.change(Change::Feed(FeedChange::IdsSpan(span)));
                 }
             }
+            FeedProposal::Outgrown { segment, begun, end } => self.outgrown(segment, begun, end),
             FeedProposal::Settle(version) => {
                 if self.map.globals.awaited < version {
                     self.barrier();
@@ -110,6 +112,13 @@ impl State {
     ) {
         if !self.is_new_ledger(id) {
             return;
+        }
+        // One that has lost its folder does not know who it was.
+        let dropped = || self.map.feed.dropped.iter();
+        let is_new = !self.map.feed.ledgers.contains_key(&former);
+        let own = dropped().find(|(id, _)| **id == former);
+        if let Some((&id, _)) = own.or_else(|| dropped().find(|it| is_new && *it.1 == prefixes)) {
+            self.change(Change::Feed(FeedChange::Dropped(id, None)));
         }
         let has_past = former != LedgerId::default();
         let row = Ledger { prefixes, node, since: self.barrier(), has_past, stored: 0 };
@@ -169,6 +178,9 @@ impl State {
         {
             self.free_segment(id);
             self.set_mark(Mark::Flawed(id), false);
+            if self.map.feed.stubs.end(id).is_some() {
+                self.change_stub(StubChange::End(id, None));
+            }
             self.change(Change::Feed(FeedChange::Retained(id, None)));
         }
         self.change(Change::Feed(FeedChange::Item(topic, item)));
@@ -204,7 +216,7 @@ impl State {
     pub(super) fn drop_retained_on(&mut self, server: ServerId) {
         for (id, mut row) in self.map.feed.retained.clone() {
             if let Some(at) = row.replicas.iter().position(|replica| replica.server == server) {
-                row.replicas.remove(at);
+                self.forget_stub(row.replicas.remove(at));
                 self.change(Change::Feed(FeedChange::Retained(id, Some(row))));
             }
         }
@@ -214,16 +226,37 @@ impl State {
     pub(super) fn bound_feed(&mut self) {
         while let Some(item) = self.item_in_the_way() {
             for id in item.readers.clone() {
-                self.note_kept(self.map.feed.ledgers[&id].prefixes.clone());
+                let prefixes = self.map.feed.ledgers[&id].prefixes.clone();
+                if !self.map.before(Rules::V0_5) {
+                    self.change(Change::Feed(FeedChange::Dropped(id, Some(prefixes.clone()))));
+                }
+                self.note_kept(prefixes);
                 self.drop_ledger(id);
             }
             self.drop_useless_twins();
         }
     }
 
+    /// The blocks that the retained segments will take once they have their stubs.
+    fn retained_need(&self) -> u64 {
+        self.in_blocks(self.map.feed.retained.keys().map(|id| self.map.needed_bytes(*id)))
+    }
+
+    /// Those that they take now.
+    fn retained_room(&self) -> u64 {
+        self.in_blocks(self.map.feed.retained.iter().map(|(id, row)| {
+            let lengths = row.replicas.iter().map(|it| self.map.extent_bytes(*it));
+            lengths.max().unwrap_or_else(|| self.map.needed_bytes(*id))
+        }))
+    }
+
+    fn in_blocks(&self, lengths: impl Iterator<Item = u32>) -> u64 {
+        lengths.map(u64::from).sum::<u64>().div_ceil(self.map.settings.segment_bytes.into())
+    }
+
     fn item_in_the_way(&self) -> Option<&Item> {
         let (items, retained) = (&self.map.feed.items, &self.map.feed.retained);
-        if items.len() > retained.len() + MOST_ITEMS {
+        if items.len() > MOST_ITEMS && items.len() > self.retained_room() as usize + MOST_ITEMS {
             // The oldest may be an idle steward's open segment, which every ledger needs.
             return items.iter().find(|(topic, _)| !self.is_open(**topic)).map(|(_, item)| item);
         }
@@ -231,7 +264,12 @@ impl State {
         let supply = self.supply();
         let least = (supply.capacity / SHARE_IN_NEED).max(LEAST_SEGMENTS);
         let is_ample = self.map.globals.space == Space::Ample && supply.headroom() > least;
-        if retained.len() as u64 > least.max(if is_ample { supply.capacity / SHARE } else { 0 }) {
+        // While there is room, a segment has time to get its stubs.
+        let (most, taken): (u64, fn(&Self) -> u64) = match is_ample {
+            true => (least.max(supply.capacity / SHARE), Self::retained_need),
+            false => (least, Self::retained_room),
+        };
+        if retained.len() as u64 > most && taken(self) > most {
             return self.item_of(*retained.iter().min_by_key(|(_, row)| row.born)?.0);
         }
         self.pool.arenas.values().find(|arena| !arena.site.range.is_empty())?;

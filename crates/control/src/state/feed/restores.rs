@@ -121,11 +121,18 @@ impl State {
                     self.note_restored(run.keys.clone(), self.map.last_forfeit);
                 }
             }
-            RestoreStep::Forgo => self.edit_restores(|it| {
-                let given_up = std::mem::take(&mut it.awaited);
-                it.kept.retain(|prefix| !given_up.contains_key(prefix));
-                it.runs.retain(|run| run.has_ended);
-            }),
+            RestoreStep::Forgo => {
+                self.edit_restores(|it| {
+                    let given_up = std::mem::take(&mut it.awaited);
+                    it.kept.retain(|prefix| !given_up.contains_key(prefix));
+                    it.runs.retain(|run| run.has_ended);
+                });
+                for (id, prefixes) in self.map.feed.dropped.clone() {
+                    if !prefixes.iter().any(|it| self.map.feed.restores.kept.contains(it)) {
+                        self.change(Change::Feed(FeedChange::Dropped(id, None)));
+                    }
+                }
+            }
         }
     }
 
