@@ -82,6 +82,17 @@ tests:
           - { labels: '{alertname="HotshardLedgerGap", instance="back"}', value: 1 }
           - { labels: '{alertname="HotshardLedgerGap", instance="prompt"}', value: 1 }
 
+  - name: keys that wait for a restore are an alarm in a healthy cluster
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x10 }
+      - { series: hotshard_cluster_unrestored_prefixes, values: 0 1 1 0 0 }
+    promql_expr_test:
+      - eval_time: 2m
+        expr: count by (alertname, alertstate) (ALERTS)
+        exp_samples: [{ labels: '{alertname="HotshardKeysAwaitRestore", alertstate="firing"}', value: 1 }]
+      - { eval_time: 4m, expr: ALERTS, exp_samples: [] }
+
   - name: two short repairs five minutes apart are not one that is stuck
     interval: 1m
     input_series:

@@ -167,6 +167,13 @@ groups:
           summary: "The ledger {{ $labels.instance }} is down or over a second behind, so a power cut would lose changes."
           action: Look at its log, its disk, its CPU and its links to the memory servers, and at `hotshard status`.
 
+      - alert: HotshardKeysAwaitRestore
+        expr: hotshard_cluster_unrestored_prefixes > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A ledger's keys answer DATALOSS to spends until they are restored.
+          action: Run `hotshard restore` with the ledger's folder. If that is gone, run `hotshard accept-loss --no-restore`.
+
       - alert: HotshardLedgerGap
         expr: increase(hotshard_ledger_gaps_total[1h]) > 0 or hotshard_ledger_recent_gap == 1
         labels: { severity: warning }

@@ -88,6 +88,11 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("unreadable", "Segments and tables with no good replica that is up", status.unreadable),
         ("lost", "Segments and tables whose loss has yet to be accepted", status.lost),
         (
+            "unrestored_prefixes",
+            "Prefixes of ledgers whose keys refuse writes until they are restored",
+            status.unrestored_prefixes,
+        ),
+        (
             "pool_crowded",
             "Whether new keys and longer values are refused",
             matches!(status.space, Space::Crowded | Space::Full).into(),

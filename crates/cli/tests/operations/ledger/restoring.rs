@@ -128,6 +128,23 @@ fn a_ledger_that_was_behind_restores_nothing_unless_it_is_told_to() {
 }
 
 #[test]
+fn a_metric_shows_that_keys_wait_for_a_restore() {
+    let mut local = with_dead_ledger();
+    let shows = |local: &Local, count: u32| {
+        let line = format!("hotshard_cluster_unrestored_prefixes {count}");
+        eventually(&line, || {
+            let mut all =
+                (0..3).filter_map(|it| local.cluster.process(Role::Coordinator, it).metrics);
+            all.any(|at| http_get(at, "/metrics").is_ok_and(|it| it.1.contains(&line)))
+        });
+    };
+    lose_all(&mut local);
+    shows(&local, 1);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    shows(&local, 0);
+}
+
+#[test]
 fn a_new_cluster_guards_the_keys_of_a_ledger_that_joins_it() {
     let spend = "HS.SPEND budget:0 300 bid";
     let new = new_cluster_after(&["SET budget:0 1000", spend]);
