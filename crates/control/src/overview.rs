@@ -93,9 +93,12 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     status.warnings = warnings(&status);
     status.warnings.extend(late_parts(&status, view));
     let away = map.feed.ledgers.values().filter(|ledger| !state.may_propose(ledger.node));
-    status.warnings.extend(away.map(|ledger| {
-        let prefixes = Vec::from_iter(ledger.prefixes.iter().map(|it| String::from_utf8_lossy(it)));
-        format!("a ledger for {prefixes:?} is away, and the pool keeps its changes only while it has room")
+    let kept = away.map(|it| (&it.prefixes, "the pool keeps its changes only while it has room"));
+    let dropped = (map.feed.dropped.values())
+        .map(|it| (it, "the pool keeps no changes for it any more, so its feed will have a gap"));
+    status.warnings.extend(kept.chain(dropped).map(|(prefixes, outlook)| {
+        let prefixes = Vec::from_iter(prefixes.iter().map(|it| String::from_utf8_lossy(it)));
+        format!("a ledger for {prefixes:?} is away, and {outlook}")
     }));
     status.healthy = status.problems.is_empty();
     status
