@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use hotshard_client::{Fields, Kind, Store, Write};
@@ -201,4 +203,26 @@ fn a_consumer_is_told_when_a_stopped_ledger_is_rolled_back_in_place() {
     let all = lines_up_to(&local, "k:after");
     let mut later = all.iter().skip_while(|line| line["key"] != "k:reported");
     assert_eq!(later.find(|line| line["key"] != "k:reported").unwrap()["op"], "gap", "{all:?}");
+}
+
+#[test]
+fn the_cursor_passes_no_line_that_a_dead_consumer_left_in_the_pipe() {
+    let local = Local::with(|spec| spec.ledger = vec!["budget:".into()]);
+    let tail = |flags: &[&str]| {
+        let mut command = hotshard(["tail", "ledger-0"].iter().chain(flags));
+        command.current_dir(&local.dir);
+        command
+    };
+    crate::pipelines::ask::<()>(&local, "SET budget:1 100");
+    eventually("the ledger has the change", || succeeds(&mut tail(&[])).contains("budget:1"));
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let ends: [(OwnedFd, OwnedFd); 2] =
+        [(pipe.0.into(), pipe.1.into()), (socket.0.into(), socket.1.into())];
+    for (reader, writer) in ends {
+        let mut running = Running::start(tail(&["--cursor=cursor"]).stdout(writer));
+        fs::File::from(reader).read_exact(&mut [0]).unwrap();
+        running.0.wait().unwrap();
+    }
+    assert!(succeeds(&mut tail(&["--cursor=cursor"])).contains("budget:1"));
+    assert_eq!(succeeds(&mut tail(&["--cursor=cursor"])), "");
 }
