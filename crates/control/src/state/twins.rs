@@ -1,14 +1,16 @@
-//! A twin's life: allocated for a segment that needs repair, and then adopted as a replica or dropped.
+//! A twin's life: allocated for a segment that needs repair or a stub, and then adopted as a replica or dropped.
 //!
 //! An extent that leaves the map here is retired like any other. So a copier that is paused or evicted
 //! cannot write to memory that is in use again, and an old map reads the former replica unharmed.
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, Twin};
+use hotshard_map::{
+    Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, StubChange, Twin,
+};
 
 use super::{Homes, Kind, State};
-use crate::pool::{Content, usable};
+use crate::pool::usable;
 
 /// Release 0.4.0 did not repair the segments that only ledgers need.
 fn repairable(id: SegmentId, map: &Map) -> Option<&Segment> {
@@ -20,14 +22,16 @@ impl State {
     /// counts is added to a sealed or kept segment, and a victim is about to be freed.
     pub(crate) fn staying_replica(&self, id: SegmentId) -> Option<Extent> {
         let map = &self.map;
-        let row = repairable(id, map).filter(|row| self.can_be_repaired(row))?;
+        let row = repairable(id, map).filter(|row| self.wants_twin(id, row))?;
         let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
         let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
         self.best_replica(row).filter(|_| is_still && is_free)
     }
 
-    fn can_be_repaired(&self, row: &Segment) -> bool {
-        (!self.map.is_whole(&row.replicas) || self.is_kept_in_site(row))
+    fn wants_twin(&self, id: SegmentId, row: &Segment) -> bool {
+        (!self.map.is_whole(&row.replicas)
+            || self.is_kept_in_site(row)
+            || self.map.is_oversized(id))
             && Homes::of(&row.replicas).readable(&self.map)
     }
 
@@ -35,7 +39,8 @@ impl State {
         let moves = self.is_kept_in_site(row);
         row.replicas.iter().copied().min_by_key(|replica| {
             let server = &self.map.servers[&replica.server];
-            (!server.up, server.draining, moves && self.pool.is_in_site(replica, &self.map))
+            let is_in_the_way = moves && self.pool.is_in_site(replica, &self.map);
+            (!server.up, server.draining, is_in_the_way, self.map.extent_bytes(*replica))
         })
     }
 
@@ -49,10 +54,14 @@ impl State {
     /// Gives each segment a twin for its copier, where that leaves `least` segments free.
     pub(super) fn begin_twins(&mut self, orders: &[(SegmentId, Incarnation)], least: u64) {
         for &(id, copier) in orders {
+            let bytes = self.map.needed_bytes(id);
             if self.may_propose(copier)
                 && let Some(beside) = self.staying_replica(id)
-                && let Some(extent) = self.pool.take_twin(&self.map, beside.server, least)
+                && let Some(extent) = self.pool.take_twin(&self.map, beside.server, bytes, least)
             {
+                if bytes < self.map.settings.segment_bytes {
+                    self.change_stub(StubChange::Length(extent, Some(bytes)));
+                }
                 let twin = Twin { begun: self.next_version(), extent, copier };
                 self.change(Change::Twin(id, Some(twin)));
                 self.map.globals.twins_begun += 1;
@@ -67,6 +76,8 @@ impl State {
             };
             let row = self.map.log_segment(id).expect("a twin of use has a segment").clone();
             let stays = self.best_replica(&row).expect("and that has a replica");
+            let only_shrinks = self.map.is_oversized(id) && self.map.is_whole(&row.replicas);
+            self.tally.segments_repaired += u64::from(!only_shrinks);
             row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_replaced(*it));
             let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
             self.change(Change::Twin(id, None));
@@ -75,7 +86,6 @@ impl State {
                 Some(_) => self.put_segment(id, row),
                 None => self.change(Change::Feed(FeedChange::Retained(id, row))),
             }
-            self.tally.segments_repaired += 1;
         }
     }
 
@@ -85,13 +95,30 @@ impl State {
         if self.map.servers[&extent.server].up || self.map.before(Rules::V0_5) {
             self.retire_block(extent);
         } else {
-            self.pool.retire(extent, Content::Segment, self.next_version(), &self.map);
+            self.retire_block_at(extent, self.next_version());
         }
     }
 
     pub(super) fn flawed(&mut self, id: SegmentId, begun: MapVersion) {
         if self.twin(id, begun).is_some() {
             self.set_mark(Mark::Flawed(id), true);
+        }
+    }
+
+    pub(super) fn outgrown(&mut self, id: SegmentId, begun: MapVersion, end: u32) {
+        if self.twin(id, begun).is_some() && self.map.feed.retained.contains_key(&id) {
+            self.change_stub(StubChange::End(id, Some(end)));
+            self.drop_twins(|_, of, _| of == id);
+        }
+    }
+
+    pub(super) fn change_stub(&mut self, change: StubChange) {
+        self.change(Change::Feed(FeedChange::Stub(change)));
+    }
+
+    pub(super) fn forget_stub(&mut self, extent: Extent) {
+        if self.map.feed.stubs.length(extent).is_some() {
+            self.change_stub(StubChange::Length(extent, None));
         }
     }
 
@@ -110,6 +137,7 @@ impl State {
             if self.map.servers.contains_key(&extent.server) {
                 self.retire_block(extent);
             }
+            self.forget_stub(extent);
             self.change(Change::Twin(id, None));
         }
     }
@@ -119,12 +147,12 @@ impl State {
     }
 
     fn is_of_use(&self, id: SegmentId, twin: &Twin) -> bool {
-        // One that takes a replica out of a site may lie beside that, and which replica stays can change.
+        // One that shrinks a replica or takes it out of a site may lie beside that, and which replica stays can change.
         let joins = |row: &Segment, stays: Extent| match self.map.is_whole(&row.replicas) {
             true => self.map.are_apart(stays.server, twin.extent.server),
             false => stays.server != twin.extent.server,
         };
-        let row = repairable(id, &self.map).filter(|row| self.can_be_repaired(row));
+        let row = repairable(id, &self.map).filter(|row| self.wants_twin(id, row));
         let has_server = self.map.servers.get(&twin.extent.server).is_some_and(usable);
         has_server
             && row.is_some_and(|row| self.best_replica(row).is_some_and(|stays| joins(row, stays)))
