@@ -44,12 +44,14 @@ impl Repairer {
     ) {
         steps.extend(self.copiers.relieve(view, reports));
         self.backlog.follow(view, overdue(view, servers).map(|(homes, _)| homes).collect());
+        let is_done = self.backlog.is_empty() && oversized(view.map).next().is_none();
         // Every put adds to the kept log until the tables have their sites, so those go before puts and other twins.
         let mut in_sites = kept_in_sites(view).peekable();
+        let mut others = self.backlog.by_ref().chain(oversized(view.map));
         let (segments, least): (&mut dyn Iterator<Item = SegmentId>, _) = match in_sites.peek() {
             Some(_) => (&mut in_sites, least.min(view.state.supply().deep)),
-            None if self.backlog.is_empty() => return,
-            None => (&mut self.backlog, least),
+            None if is_done => return,
+            None => (&mut others, least),
         };
         let mut has_room = BTreeMap::new();
         let segments = segments.filter(|id| {
@@ -99,6 +101,12 @@ pub(crate) fn retained(map: &Map) -> impl Iterator<Item = Homes> {
     let is_worth_it = |id| map.globals.space == Space::Ample && !map.is_marked(Mark::Flawed(id));
     let all = map.feed.retained.iter().filter(move |(id, _)| is_worth_it(**id));
     all.map(|(_, row)| Homes::of(&row.replicas)).filter(|homes| homes.readable(map))
+}
+
+/// The retained segments that wait for a stub. One that is short of a replica gets it by repair.
+fn oversized(map: &Map) -> impl Iterator<Item = SegmentId> {
+    let all = map.feed.retained.iter().take_while(|_| map.globals.space == Space::Ample);
+    all.filter(|(id, row)| map.is_oversized(**id) && map.is_whole(&row.replicas)).map(|(id, _)| *id)
 }
 
 /// The free segments that repair has yet to take. A replica that only changes racks gives its room back.
