@@ -431,7 +431,10 @@ fn late_ledgers_share_keys_out_and_one_that_was_away_for_too_long_says_so() {
         local.json("status")["ledgers"] == 1
     });
     ask::<()>(redis, "DEL key:large");
+    let warns = || local.json("status")["warnings"].to_string().contains("will have a gap");
+    eventually("status warns of the dropped ledger", warns);
     ledgers[0] = scanned(&local, "--data a --part 1/2");
+    eventually("status knows that it is back", || !warns());
     assert_eq!(tail(&local, "a", 1), gap());
     assert!(ledgers[1].stop(Signal::TERM));
     ledgers[1] = scanned(&local, "--data b --part 2/2");

@@ -139,7 +139,7 @@ fn a_metric_shows_that_keys_wait_for_a_restore() {
         });
     };
     lose_all(&mut local);
-    shows(&local, 1);
+    shows(&local, 2);
     succeeds(&mut local.command("restore ledger-0 --stale"));
     shows(&local, 0);
 }
