@@ -38,3 +38,4 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [new-cluster-makes-keys-anew](new-cluster-makes-keys-anew.md) | 2027-01-10 | A new cluster makes a ledger's keys from nothing (open). |
 | [nearly-empty-segments-give-a-gap](nearly-empty-segments-give-a-gap.md) | 2027-01-10 | A few restarts of memory servers gave an absent ledger a gap. |
 | [wait-for-a-restore-has-no-alert](wait-for-a-restore-has-no-alert.md) | 2027-01-10 | No metric showed that spends got `DATALOSS` for want of a restore. |
+| [dropped-ledger-gets-no-warning](dropped-ledger-gets-no-warning.md) | 2027-01-10 | `status` stopped warning of a ledger once its changes were dropped. |
