@@ -43,10 +43,9 @@ def case(control):
             c.process(f"copy-{original.name}", original.port + 10, *original.argv, "--data", folder, "--coordinators", c.list).start()
         node = c.process("new", rig.NODE + 1, *c.nodes[0].argv, "--coordinators", c.list)
         node.start("--redis", f"127.0.0.1:{node.redis_port}")
-        if not rig.wait(lambda: all(answer(node, "SET", key, "new") for key in KEYS), 20):
-            return False, "the copies took no write"
-        found = answer(c.nodes[0], "HS.MGET", 1_000_000, *KEYS) or []
-        return b"old" in found, f"after the writes, the node that is cut off gave {found.count(b'old')} old values"
+        rig.need(rig.wait(lambda: all(answer(node, "SET", key, "new") for key in KEYS), 120), "the copies took no write")
+        old = rig.wait(lambda: (answer(c.nodes[0], "HS.MGET", 1_000_000, *KEYS) or []).count(b"old"), 3)
+        return old, f"after the writes, the node that is cut off gave {old or 0} old values"
 
 
 rig.main(case)

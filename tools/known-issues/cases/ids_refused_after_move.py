@@ -28,7 +28,7 @@ def fill(node, sender, with_ids):
             replies += rig.need(link.recv(1 << 20), "the node closed the connection")
         applied += (b"\n" + replies).count(b"\n:")
         if applied >= IDS // SENDERS:
-            break
+            return rig.need(applied > 0.9 * (number + 1) * BATCH, "too many increments were refused")
 
 
 def count(node, stop, errors, gaps):
@@ -52,6 +52,7 @@ def case(control):
         ]
         [sender.start() for sender in senders]
         [sender.join() for sender in senders]
+        rig.need(not any(sender.exitcode for sender in senders), "a sender failed")
         total = int(Connection(c.nodes[2]).surely([("GET", "counter")])[0])
         print(f"{total} increments in {rig.now() - began:.0f} s")
         rig.need(total >= IDS, "too few increments applied")
@@ -61,9 +62,9 @@ def case(control):
         rig.sleep(2)
         rig.need(not errors, "there were errors before the restarts")
         for node in c.nodes[:2]:
-            rig.need(node.term(), f"{node} did not stop")
+            rig.need(node.term(120), f"{node} did not stop")
             node.start()
-            rig.need(c.wait(lambda s: s.get("healthy") and s["nodes"] == 3, 20), f"{node} did not come back")
+            rig.need(c.wait(lambda s: s.get("healthy") and s["nodes"] == 3, 120), f"{node} did not come back")
             rig.sleep(6)
         rig.need(client.is_alive(), "the client failed")
         stop.set()

@@ -14,9 +14,9 @@ def case(control: bool) -> tuple[bool, str]:
         client, path = Connection(c.nodes[0]), Path(c.folder, "budgets.csv")
         client.surely([("SET", "budget:1", 900)])
         path.write_text(f"key,value\nbudget:1,1000\nkey,{'clicks' if control else 'clicks_7d'}\nbudget:1,3\n")
-        c.admin("load", str(path), timeout=120)
+        said = c.admin("load", str(path), timeout=120).stderr
         [value] = client.surely([("GET", "budget:1")])
-    return value != b"900", f"the budget is {value}"
+    return value != b"900" or "header" not in said, f"the budget is {value}, and load said {said!r}"
 
 
 rig.main(case)

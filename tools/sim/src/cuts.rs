@@ -28,12 +28,10 @@ type Arrangement = (u64, Option<usize>, Hosts);
 /// What has been seen since the cut.
 #[derive(Default)]
 struct Vigil {
-    /// The shards that lacked a record when the keys were asked for. A put may have replaced it since.
-    lacking: BTreeSet<ShardId>,
     /// For each set of servers, when it last had all replicas of something, and which were up then.
     homes: BTreeMap<u64, (Nanos, u64)>,
-    /// When every node was asked for every key, and by when one had to answer.
-    probes: Vec<(Nanos, Nanos)>,
+    /// When every node was asked for every key, and by when one had to answer, and the shards that lacked a record then.
+    probes: Vec<(Nanos, Nanos, BTreeSet<ShardId>)>,
 }
 
 /// Links that are cut together, each as a sender and the hosts that stop hearing it.
@@ -125,7 +123,7 @@ impl World {
             settled = self.settle_again(cuts, &settled, &mut vigil)?;
         };
         lacking.extend(self.shards_lacking_records());
-        self.check_probes(&vigil, &(&vigil.lacking | &lacking));
+        self.check_probes(&vigil, &lacking);
         let group = self.check_group(serving, answers_from, &lacking);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
         self.tally.add("evictions for cuts", self.evictions() - evictions);
@@ -217,8 +215,7 @@ impl World {
 
     /// Asks every node for every key. One of them must have answered by `due`.
     fn probe_keys(&mut self, due: Nanos, vigil: &mut Vigil) {
-        vigil.probes.push((self.now(), due));
-        vigil.lacking.extend(self.shards_lacking_records());
+        vigil.probes.push((self.now(), due, self.shards_lacking_records()));
         self.ledger.probes.insert(self.now(), Vec::new());
         for n in 0..self.setup.nodes {
             let all_keys = self.workload.lookups(0..self.workload.load.keys);
@@ -226,15 +223,16 @@ impl World {
         }
     }
 
-    fn check_probes(&mut self, vigil: &Vigil, lacking: &BTreeSet<ShardId>) {
-        let is_late = |(call, due): &&(Nanos, Nanos)| {
+    fn check_probes(&mut self, vigil: &Vigil, lacking_now: &BTreeSet<ShardId>) {
+        let is_late = |(call, due, lacked): &&(Nanos, Nanos, BTreeSet<ShardId>)| {
+            let lacking = &(lacked | lacking_now);
             let mut answers = self.ledger.probes[call].iter();
             // A batch waits to its deadline for a record that is out of reach, so its end tells nothing then.
             !answers.any(|(end, unread)| {
                 (end <= due || !lacking.is_empty()) && unread.is_subset(lacking)
             })
         };
-        if let Some((call, _)) = vigil.probes.iter().find(is_late) {
+        if let Some((call, ..)) = vigil.probes.iter().find(is_late) {
             let call = *call as f64 / 1e9;
             self.fail(
                 Check::Progress,

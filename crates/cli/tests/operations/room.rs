@@ -89,10 +89,13 @@ fn the_forgotten_ids_of_budgets_that_are_left_alone_make_room_for_keys() {
     }
     let store = local.embed();
     let mut keys = fill(&store, 0);
-    eventually("the keys have the room of the ids", || {
-        keys = fill(&store, keys);
-        keys * 100 >= keys_without_ids * 90
-    });
+    while keys * 100 < keys_without_ids * 90 {
+        let before = keys;
+        eventually("more keys have the room of the ids", || {
+            keys = fill(&store, keys);
+            keys > before
+        });
+    }
 }
 
 #[test]

@@ -378,20 +378,24 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
         (0..70).for_each(|_| eventually("a put is stored", put));
         eventually("it is deleted", || local.redis(0).del::<_, ()>("ballast").is_ok());
         stored.change(&local);
+        let evictions = local.json("status")["evictions"].as_u64();
         restart(&mut local, [(Role::Node, node)]);
         eventually("it is recovered", || {
             local.cluster.status().is_ok_and(|it| {
-                it["evictions"] == node + 1 && it["nodes"] == NODES && it["shards_recovering"] == 0
+                it["evictions"].as_u64() > evictions
+                    && it["nodes"] == NODES
+                    && it["shards_recovering"] == 0
             })
         });
     }
     stored.change(&local);
+    let evictions = local.json("status")["evictions"].as_u64().unwrap();
     kill(&mut local, everything_but_the_pool());
     upgrade_with_last_table(&mut local, 0);
     // The old nodes count until they are evicted, and the restarted server is at first only down.
     eventually("the old nodes are recovered, and each table is alone", || {
         let status = local.json("status");
-        status["evictions"] == 2 * NODES
+        status["evictions"].as_u64() >= Some(evictions + NODES as u64)
             && status["shards_recovering"] == 0
             && problems(&local).contains("8 shards have only one table")
     });

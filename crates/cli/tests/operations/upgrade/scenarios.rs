@@ -348,7 +348,11 @@ pub fn a_refund_with_the_id_of_an_earlier_spend_is_refused(release: Release) {
         pipeline.ignore_errors().query::<Vec<redis::Value>>(&mut local.redis(0)).unwrap()
     };
     let () = local.redis(0).set("budget", 6 * SPENDS).unwrap();
-    let first = all(&local, "HS.SPEND");
+    let mut first = Vec::new();
+    eventually("every spend is answered", || {
+        first = all(&local, "HS.SPEND");
+        !first.iter().any(|it| matches!(it, redis::Value::ServerError(_)))
+    });
     upgrade(&mut local);
     eventually("each repeat gets its first reply", || all(&local, "HS.SPEND") == first);
     for reply in all(&local, "HS.INCRBY") {
