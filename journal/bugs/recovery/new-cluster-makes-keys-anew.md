@@ -1,18 +1,27 @@
-# A new cluster makes a ledger's keys from nothing (open)
+# A new cluster made a ledger's keys from nothing
 
-Date: 2027-01-10
+Date: 2027-01-09
 
 Found by an independent test of the ledger.
 
-## How it shows
+## How it showed
 
-A client that tops a budget up before the ledger has joined a new cluster is told that it now has just that amount. `restore` then refuses until it is given `--replace` or `--keep-live`.
+In a new cluster with its ledger running, a refund of 70 before `restore` replaced a budget of 250,000. A repeated spend was refused, and kept that reply although the restored balance had its charge.
 
 ## The cause
 
-Only a ledger or its folder knows which prefixes have a past. Until one of them comes, the cluster is just like one that never had a ledger, which must take that write.
-So a fix needs a new setting that names the prefixes to the coordinators. None was tried.
+Only `accept-loss` guarded keys, and only those of the ledgers that were in the map at that moment.
+
+## The fix
+
+A ledger that brings values from another cluster raises the guard as it joins, and so does `restore`. The ledger does not scan meanwhile, which would replace its last copies. The map remembers the prefixes of ledgers that it has dropped.
+What was written before the cluster knew of any ledger cannot be judged, so `restore` refuses until the operator says which values are right. A restored id replaces another reply in the key's record.
 
 ## The test
 
-`tools/known-issues/cases/new_cluster_makes_a_budget_anew.py`, which is expected to fail.
+`a_new_cluster_guards_the_keys_of_a_ledger_that_joins_it` and the test after it in `crates/cli/tests/operations/ledger/restoring.rs`.
+
+## The cost
+
+`restore` scans a new cluster once or twice. `hotshard up` in a folder with an old ledger now needs `restore` or `accept-loss --no-restore`.
+A cluster that no ledger has joined still answers from nothing, and a refusal from that time stays if a busy key has moved it to a chunk.

@@ -75,8 +75,9 @@ impl Context {
     /// read that comes back while this holds saw the segment, and a write that leaves hits it.
     pub fn replica_offset(&self, server: ServerId, at: Address) -> Option<u64> {
         let replica = self.replica(server, at)?;
-        let is_footer = at == Footer::address(at, self.map.settings.segment_bytes);
-        let offset = if is_footer { self.map.batch_room(replica) } else { at.offset };
+        let is_stubs_footer = self.map.feed.stubs.length(replica).is_some()
+            && at == Footer::address(at, self.map.settings.segment_bytes);
+        let offset = if is_stubs_footer { self.map.batch_room(replica) } else { at.offset };
         Some(replica.offset + u64::from(offset))
     }
 
