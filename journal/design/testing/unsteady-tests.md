@@ -40,3 +40,10 @@ for all who wait, and goes on when they give up.
 
 `the_check_fails_from_the_moment_that_any_process_stops` once saw `status --check` succeed with a node stopped. The logs had that node evicted, and no problem left. A failover can end within half a second,
 and a command can take that long on a busy machine, so the test was wrong to demand a failure. It now demands one unless the check's own report lacks the node.
+
+## Two hangs on 2027-01-10
+
+`a_ledger_that_was_away_only_while_nodes_left…` started over whenever the cluster had counted an eviction. Its own killed ledger is one, so it never ended. It now counts from after that eviction, and tries five times.
+
+`pipeline_ends_after_its_deadline` hung for 900 s on a host that withheld 40% of its cores, and printed nothing. We read the cause from its code and did not reproduce it. It let its traced thread go without waiting for it to stop, and a process with a thread that is still traced cannot be waited for.
+It now waits for the stop and always lets go. A trial that gets no reply in 2 s counts as late. The verdict and its limit are unchanged, and it passed 12 of 12 runs on busy cores.

@@ -72,9 +72,13 @@ fn the_map_shows_the_same_doubts_for_a_ledger_that_has_not_seen_the_loss() {
 }
 
 /// The ledger has every change, and is away while the nodes end by this signal. Later the pool is lost.
-fn restore_without_the_logs_of_ended_nodes(signal: Signal) {
+fn restore_without_the_logs_of_ended_nodes(signal: Signal, tries: u32) {
     let mut local = with_budgets();
+    let evictions = |local: &Local| local.json("status")["evictions"].as_u64();
+    let before = evictions(&local);
     local.cluster.kill(Role::Ledger, 0).unwrap();
+    eventually("the ledger is evicted", || evictions(&local) > before);
+    let before = evictions(&local);
     for node in 0..3 {
         local.cluster.signal(Role::Node, node, signal).unwrap();
         local.cluster.wait_exit(Role::Node, node, PATIENCE).unwrap();
@@ -91,9 +95,10 @@ fn restore_without_the_logs_of_ended_nodes(signal: Signal) {
     });
     store.leave(PATIENCE);
     // On a crowded host a node may have been evicted, which is the other case.
-    if signal == Signal::TERM && local.json("status")["evictions"] != 0 {
+    if signal == Signal::TERM && evictions(&local) > before {
+        assert!(tries > 1, "a node was evicted in every try");
         drop(local);
-        return restore_without_the_logs_of_ended_nodes(signal);
+        return restore_without_the_logs_of_ended_nodes(signal, tries - 1);
     }
     let orphans = lose_pool_and_nodes(&mut local, 0);
     local.cluster.restart(Role::Ledger, 0).unwrap();
@@ -105,12 +110,12 @@ fn restore_without_the_logs_of_ended_nodes(signal: Signal) {
 
 #[test]
 fn a_ledger_that_was_away_only_while_nodes_left_is_not_behind() {
-    restore_without_the_logs_of_ended_nodes(Signal::TERM);
+    restore_without_the_logs_of_ended_nodes(Signal::TERM, 5);
 }
 
 /// A known issue: nothing says how many pages a steward had written when it died.
 #[test]
 #[should_panic(expected = "the ledger counts as behind")]
 fn a_ledger_that_was_away_only_while_idle_nodes_died_is_not_behind() {
-    restore_without_the_logs_of_ended_nodes(Signal::KILL);
+    restore_without_the_logs_of_ended_nodes(Signal::KILL, 1);
 }
