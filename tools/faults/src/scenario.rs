@@ -156,6 +156,10 @@ pub enum Step {
         kind: Kind,
         group: Group,
         ms: u64,
+        /// Until they have put this much they run again, unless a request has failed. So a slow host gets more
+        /// time, and a store that stalls does not.
+        #[serde(default)]
+        least_mib: u64,
     },
     /// Puts new keys until the pool has refused them for some seconds.
     Fill,

@@ -15,6 +15,7 @@ use crate::stage::{Footprints, Harm, Id, Stage, ledger_lag_ms, name};
 
 /// Hellos, pings and renewals are shorter.
 const SHORT_PACKET: u16 = 576;
+const MOST_BURSTS: u32 = 4;
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct Script {
@@ -101,12 +102,23 @@ impl Script {
             Step::WipeDisk(targets) => self.on_disks(targets, "wiped", Stage::wipe_disk),
             Step::Mend => self.mend(),
             Step::Settle => self.settle(),
-            Step::Burst { kind, group, ms } => {
-                self.note(format!("burst of {kind:?}"));
-                let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
-                let waited = self.wait(*ms);
-                self.log.merge(clients.stop());
-                waited
+            Step::Burst { kind, group, ms, least_mib } => {
+                let wanted = self.log.bytes_put + (least_mib << 20);
+                for _ in 0..MOST_BURSTS {
+                    self.note(format!("burst of {kind:?}"));
+                    let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
+                    let (waited, log) = (self.wait(*ms), clients.stop());
+                    let has_failed = log.batches.iter().any(|it| {
+                        it.refused + it.unknown + it.out_of_memory + it.data_loss + it.unanswered
+                            > 0
+                    });
+                    self.log.merge(log);
+                    waited?;
+                    if has_failed || self.log.bytes_put >= wanted {
+                        break;
+                    }
+                }
+                Ok(())
             }
             Step::Fill => self.fill(),
             Step::Unfill => self.unfill(),
