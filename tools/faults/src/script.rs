@@ -1,5 +1,6 @@
 //! Carries out a scenario's steps, and notes when each thing happened.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -108,10 +109,7 @@ impl Script {
                     self.note(format!("burst of {kind:?}"));
                     let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
                     let (waited, log) = (self.wait(*ms), clients.stop());
-                    let has_failed = log.batches.iter().any(|it| {
-                        it.refused + it.unknown + it.out_of_memory + it.data_loss + it.unanswered
-                            > 0
-                    });
+                    let has_failed = has_stalled(&log);
                     self.log.merge(log);
                     waited?;
                     if has_failed || self.log.bytes_put >= wanted {
@@ -257,4 +255,14 @@ impl Script {
 
 fn names(ids: &[Id]) -> String {
     ids.iter().copied().map(name).collect::<Vec<_>>().join(", ")
+}
+
+/// Whether nothing was served, or a request failed at a node that served others. One that is cut off serves none.
+fn has_stalled(log: &Log) -> bool {
+    let serving =
+        BTreeSet::from_iter(log.batches.iter().filter(|it| it.served > 0).map(|it| it.node));
+    let mut theirs = log.batches.iter().filter(|it| serving.contains(&it.node));
+    serving.is_empty()
+        || theirs
+            .any(|it| it.refused + it.unknown + it.out_of_memory + it.data_loss + it.unanswered > 0)
 }
