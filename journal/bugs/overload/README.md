@@ -22,3 +22,4 @@ These bugs are about what waits and what is refused when there is too much work.
 | [stalled-large-batches](stalled-large-batches.md) | 2027-01-07 | Stalled batches of large values kept healthy shards' large values from being read. |
 | [stalled-reads-fill-the-window](stalled-reads-fill-the-window.md) | 2027-01-07 | Reads that waited for a dead node kept other shards' keys from starting. |
 | [upkeep-fills-slow-links](upkeep-fills-slow-links.md) | 2027-01-07 | Cleaning and repair got updates refused on links with room. |
+| [slow-overwrites-on-a-busy-host](slow-overwrites-on-a-busy-host.md) | 2027-01-10 | On a busy host, a burst of 8 s may not overwrite the pool (open). |

@@ -47,8 +47,3 @@ and a command can take that long on a busy machine, so the test was wrong to dem
 
 `pipeline_ends_after_its_deadline` hung for 900 s on a host that withheld 40% of its cores, and printed nothing. We read the cause from its code and did not reproduce it. It let its traced thread go without waiting for it to stop, and a process with a thread that is still traced cannot be waited for.
 It now waits for the stop and always lets go. A trial that gets no reply in 2 s counts as late. The verdict and its limit are unchanged, and it passed 12 of 12 runs on busy cores.
-
-## A scenario that needed a rate
-
-`oldest-cut-from-pool` must put the pool's size in a burst of 8 s, to show that memory is reused. On a host that withheld 40% of its cores it reached 0.87 of that, with no put refused in the burst, and once 0.95 beside the simulator.
-Side by side, 62c56cb5 reached 1.45 and 2.74, and the new code 1.55 and 1.67. So it measured the host. The burst now runs again, at most three times, until it has put that much. One failed request at a node that serves ends that, so a store that stalls gets no more time than before. No limit changed.

@@ -156,8 +156,7 @@ pub enum Step {
         kind: Kind,
         group: Group,
         ms: u64,
-        /// Until they have put this much they run again, unless a request has failed. So a slow host gets more
-        /// time, and a store that stalls does not.
+        /// If they have put less than this and no request has failed, they run once more. The figure `bursts` is then 2.
         #[serde(default)]
         least_mib: u64,
     },

@@ -16,7 +16,7 @@ use crate::stage::{Footprints, Harm, Id, Stage, ledger_lag_ms, name};
 
 /// Hellos, pings and renewals are shorter.
 const SHORT_PACKET: u16 = 576;
-const MOST_BURSTS: u32 = 4;
+const MOST_BURSTS: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct Script {
@@ -105,7 +105,8 @@ impl Script {
             Step::Settle => self.settle(),
             Step::Burst { kind, group, ms, least_mib } => {
                 let wanted = self.log.bytes_put + (least_mib << 20);
-                for _ in 0..MOST_BURSTS {
+                for nth in 1..=MOST_BURSTS {
+                    self.figures.raise("bursts", nth.into());
                     self.note(format!("burst of {kind:?}"));
                     let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
                     let (waited, log) = (self.wait(*ms), clients.stop());
