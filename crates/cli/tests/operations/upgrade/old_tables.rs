@@ -378,7 +378,7 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
         (0..70).for_each(|_| eventually("a put is stored", put));
         eventually("it is deleted", || local.redis(0).del::<_, ()>("ballast").is_ok());
         stored.change(&local);
-        let evictions = local.json("status")["evictions"].as_u64();
+        let evictions = local.cluster.status().unwrap()["evictions"].as_u64();
         restart(&mut local, [(Role::Node, node)]);
         eventually("it is recovered", || {
             local.cluster.status().is_ok_and(|it| {
@@ -389,7 +389,7 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
         });
     }
     stored.change(&local);
-    let evictions = local.json("status")["evictions"].as_u64().unwrap();
+    let evictions = local.cluster.status().unwrap()["evictions"].as_u64().unwrap();
     kill(&mut local, everything_but_the_pool());
     upgrade_with_last_table(&mut local, 0);
     // The old nodes count until they are evicted, and the restarted server is at first only down.
