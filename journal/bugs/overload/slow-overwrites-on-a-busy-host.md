@@ -16,4 +16,5 @@ We first blamed the time that the host withheld. But that was 20 s in the failed
 ## The test
 
 Our first change (91ea7315) let the burst run up to four times. An independent check found that weaker, since a store that reuses memory late would pass.
-So the 8 s stay as a limit of their own, `bursts`, which is marked as a known issue. It is met only if the first burst alone puts the pool's size. If that falls short and no request failed, a second runs, and the pool must have been overwritten by its end.
+Our second (in 2a41c6d9) allowed one more burst, and marked the need for it as a known issue. A further check found that weaker too, since half the rate would pass.
+Both are undone. The scenario is as it was, with no mark, so a miss fails CI.

@@ -156,9 +156,6 @@ pub enum Step {
         kind: Kind,
         group: Group,
         ms: u64,
-        /// If they have put less than this and no request has failed, they run once more. The figure `bursts` is then 2.
-        #[serde(default)]
-        least_mib: u64,
     },
     /// Puts new keys until the pool has refused them for some seconds.
     Fill,

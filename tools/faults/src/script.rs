@@ -1,6 +1,5 @@
 //! Carries out a scenario's steps, and notes when each thing happened.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,7 +15,6 @@ use crate::stage::{Footprints, Harm, Id, Stage, ledger_lag_ms, name};
 
 /// Hellos, pings and renewals are shorter.
 const SHORT_PACKET: u16 = 576;
-const MOST_BURSTS: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct Script {
@@ -103,21 +101,12 @@ impl Script {
             Step::WipeDisk(targets) => self.on_disks(targets, "wiped", Stage::wipe_disk),
             Step::Mend => self.mend(),
             Step::Settle => self.settle(),
-            Step::Burst { kind, group, ms, least_mib } => {
-                let wanted = self.log.bytes_put + (least_mib << 20);
-                for nth in 1..=MOST_BURSTS {
-                    self.figures.raise("bursts", nth.into());
-                    self.note(format!("burst of {kind:?}"));
-                    let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
-                    let (waited, log) = (self.wait(*ms), clients.stop());
-                    let has_failed = has_stalled(&log);
-                    self.log.merge(log);
-                    waited?;
-                    if has_failed || self.log.bytes_put >= wanted {
-                        break;
-                    }
-                }
-                Ok(())
+            Step::Burst { kind, group, ms } => {
+                self.note(format!("burst of {kind:?}"));
+                let clients = Clients::start_groups(&self.site, [(*kind, *group)]);
+                let waited = self.wait(*ms);
+                self.log.merge(clients.stop());
+                waited
             }
             Step::Fill => self.fill(),
             Step::Unfill => self.unfill(),
@@ -256,14 +245,4 @@ impl Script {
 
 fn names(ids: &[Id]) -> String {
     ids.iter().copied().map(name).collect::<Vec<_>>().join(", ")
-}
-
-/// Whether nothing was served, or a request failed at a node that served others. One that is cut off serves none.
-fn has_stalled(log: &Log) -> bool {
-    let serving =
-        BTreeSet::from_iter(log.batches.iter().filter(|it| it.served > 0).map(|it| it.node));
-    let mut theirs = log.batches.iter().filter(|it| serving.contains(&it.node));
-    serving.is_empty()
-        || theirs
-            .any(|it| it.refused + it.unknown + it.out_of_memory + it.data_loss + it.unanswered > 0)
 }
