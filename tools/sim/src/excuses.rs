@@ -51,6 +51,8 @@ pub struct Excuses {
     /// The times in which a shard had a loss that only an operator can accept.
     unaccepted: ShardTimes,
     wall_steps: Vec<(Host, i64)>,
+    /// The pool has been damaged or has lost a server. Until then nothing excuses `DATALOSS`.
+    pub pool_was_harmed: bool,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
     /// A second server was lost during such a time. One that is only away is no excuse.

@@ -142,6 +142,14 @@ impl World {
     pub(crate) fn inflict(&mut self, host: Host, fault: Fault) {
         self.trace(format_args!("FAULT {host}: {fault:?}"));
         let now = self.now();
+        self.faults.excuses.pool_was_harmed |= matches!(
+            fault,
+            Fault::Damage
+                | Fault::DamageLogs { .. }
+                | Fault::DamageTables { .. }
+                | Fault::Upgrade { damaged: true }
+                | Fault::StrayFromOutgrown
+        );
         match (fault, host) {
             (Fault::Cut { others, way, span }, _) => self.cut(host, others, way, span),
             (Fault::Maroon(span), _) => {
@@ -234,6 +242,7 @@ impl World {
         }
         let until = self.now() + down;
         self.tally.add("crashes", 1);
+        self.faults.excuses.pool_was_harmed |= matches!(host, Host::Server(_));
         self.restart(host, down);
         for other in Hosts::ALL.iter().filter(|_| silent) {
             self.net.cut(host, other, until);

@@ -248,7 +248,9 @@ impl World {
             let detail =
                 format!("{ticket:?}, called on node{node} at {call:.6} s, ended in {error:?}");
             match error {
-                Error::DataLoss => self.ledger.losses.push((shard, open.call, detail)),
+                Error::DataLoss if self.faults.excuses.pool_was_harmed => {
+                    self.ledger.losses.push((shard, open.call, detail))
+                }
                 _ => self.fail(Check::Explained, detail),
             }
         }
