@@ -31,8 +31,9 @@ pub struct Ids {
 #[derive(Default)]
 struct Trail {
     ids: Ids,
-    /// How many gaps are later than its last change.
+    /// How many gaps are later than the last word on its value, and than its last change.
     gaps_after: Option<usize>,
+    gaps_after_change: Option<usize>,
     /// Whether its oldest change so far made it anew, so that nothing earlier shows in its value or its ids.
     is_anew: Option<bool>,
     /// Older ids have outlived the change that is met next.
@@ -47,6 +48,8 @@ pub struct Recent {
     trails: HashMap<Vec<u8>, Trail>,
     /// The ends of the gaps that may hide ids.
     gaps: Vec<Stamp>,
+    /// When the last scan that came to its end began.
+    scanned: Stamp,
     all_lack_some: bool,
     /// When the last change was made.
     pub time: Option<UnixMillis>,
@@ -56,13 +59,13 @@ impl Recent {
     /// Reads the blocks before `end`. Those of format 1 do not say how long their ids last, so `span` does.
     pub fn read(
         (feed, end): (&impl Blocks, u64),
-        mut standing: Standing,
+        (mut standing, scanned): (Standing, Stamp),
         present: Present,
         span: Duration,
     ) -> Result<Self> {
         standing.learn_span(span);
         let all_lack_some = standing.clock < standing.lacks_ids_until;
-        let mut recent = Self { all_lack_some, ..Self::default() };
+        let mut recent = Self { scanned, all_lack_some, ..Self::default() };
         let (mut last_clock, mut last_wall) = (None, None);
         for number in (0..end).rev() {
             let Some((mut block, _)) = feed.block(number)? else {
@@ -98,17 +101,34 @@ impl Recent {
                 trail.gaps_after.get_or_insert(self.gaps.len());
             }
             Vec::from_iter(group.notes()).into_iter().rev().for_each(|note| trail.meet(note));
+            if trail.is_anew.is_some() || trail.is_restored {
+                trail.gaps_after_change.get_or_insert(self.gaps.len());
+            }
         }
     }
 
     /// Takes out the ids of a key whose value was last known at `stamp`.
     pub fn take(&mut self, key: &[u8], stamp: Stamp) -> Ids {
-        let Trail { mut ids, gaps_after, .. } = self.trails.remove(key).unwrap_or_default();
+        let Trail { mut ids, gaps_after, gaps_after_change, .. } =
+            self.trails.remove(key).unwrap_or_default();
         // Then it is a scan that has found the value.
         let later = &self.gaps[..gaps_after.unwrap_or(self.gaps.len())];
         ids.lack_some |= self.all_lack_some || later.iter().any(|gap| stamp.has_reached(*gap));
+        // One with no value may have been charged and deleted in a gap, whatever it has refused since.
+        let later = &self.gaps[..gaps_after_change.unwrap_or(self.gaps.len())];
+        ids.lack_some |= !ids.all.is_empty() && self.has_outlived(later);
         ids.whole_to.take_if(|_| self.all_lack_some);
         ids
+    }
+
+    /// Whether a key of which the feed has no ids may have had some. No scan finds one that was deleted in a gap.
+    pub fn lacks_others(&self) -> bool {
+        self.all_lack_some || self.has_outlived(&self.gaps)
+    }
+
+    /// Whether the values have the effects of one of these gaps. Otherwise its spends are undone with their ids.
+    fn has_outlived(&self, gaps: &[Stamp]) -> bool {
+        gaps.iter().any(|gap| self.scanned.has_reached(*gap))
     }
 
     pub fn keys(&self) -> Vec<Vec<u8>> {

@@ -22,7 +22,7 @@ pub use feed::Retention;
 pub use hotshard_format::feed::Selection;
 pub use ids::{Id, Ids};
 pub use run::{Ledger, Watch};
-pub use saved::{Last, Saved};
+pub use saved::{Last, Overall, Saved};
 pub use scan::Pages;
 pub use standing::Readiness;
 pub use tail::Tail;

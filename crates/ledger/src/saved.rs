@@ -27,6 +27,14 @@ pub enum Last {
     Present,
 }
 
+/// What holds for all the keys of a folder.
+pub struct Overall {
+    /// The time of the last change before the present era.
+    pub time: Option<UnixMillis>,
+    /// A key that was shown with no ids, or not at all, may have had some that can still be repeated.
+    pub lacks_ids: bool,
+}
+
 pub struct Saved {
     feed: Onlooker,
     pub selection: Selection,
@@ -147,14 +155,15 @@ impl Saved {
     }
 
     /// Like [`each_value`](Self::each_value), with each key's last ids from before the `present` era, which for blocks of format 1 are those of
-    /// the last `span`. Returns the time of the last change before that era.
+    /// the last `span`.
     pub fn each(
         &self,
         present: Present,
         span: Duration,
         mut visit: impl FnMut(&[u8], Last, Ids) -> Result<()>,
-    ) -> Result<Option<UnixMillis>> {
-        let mut recent = Recent::read((&self.feed, self.end), self.standing, present, span)?;
+    ) -> Result<Overall> {
+        let known = (self.standing, self.values.head.scanned);
+        let mut recent = Recent::read((&self.feed, self.end), known, present, span)?;
         self.rows(|key, row| {
             let is_saved = row.value.is_some() && !present.has(row.stamp);
             let ids = recent.take(key, if is_saved { row.stamp } else { Stamp::default() });
@@ -164,7 +173,7 @@ impl Saved {
         for key in recent.keys().into_iter().filter(|key| self.selection.has(key)) {
             visit(&key, Last::Earlier(None), recent.take(&key, Stamp::default()))?;
         }
-        Ok(recent.time)
+        Ok(Overall { time: recent.time, lacks_ids: recent.lacks_others() })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::feed::Selection;
 use hotshard_format::ids::MapVersion;
+use hotshard_format::time::Uptime;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub struct Run {
     /// It takes back what another folder has restored.
     pub overrules: bool,
     pub has_ended: bool,
+    /// When it ended, if the keys to which it gave no ids may have had some.
+    pub lacked_ids: Option<Uptime>,
 }
 
 /// What an operator's command asks of the map.
@@ -48,7 +51,8 @@ pub struct Run {
 pub enum RestoreStep {
     /// Begins a run in place of any other of those keys, if they still stand as the command saw them.
     Begin(Run, Box<Restores>),
-    End(u64),
+    /// `lacks_ids` says that the keys to which the run gave no ids may have had some.
+    End { id: u64, lacks_ids: bool },
     /// No key waits any more.
     Forgo,
 }

@@ -206,7 +206,15 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let (store, saved) = (local.embed(), Saved::open(&data).unwrap());
     let (keys, folder) = (saved.selection.clone(), saved.identity);
     drop(saved);
-    let run = Run { id: 1, keys, folder, guard: Guard::Lost, overrules: false, has_ended: false };
+    let run = Run {
+        id: 1,
+        keys,
+        folder,
+        guard: Guard::Lost,
+        overrules: false,
+        has_ended: false,
+        lacked_ids: None,
+    };
     let begin =
         RestoreStep::Begin(run, store.with_map(|it| it.feed.restores.clone()).unwrap().into());
     let admin = Client::new(

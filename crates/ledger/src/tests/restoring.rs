@@ -51,6 +51,27 @@ fn a_value_that_has_come_through_a_gap_lacks_ids_until_those_are_forgotten() {
 }
 
 #[test]
+fn a_key_that_a_scan_did_not_find_may_have_been_charged_in_the_gap() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    folder.add(Block { follows_gap: true, ..spend(6, b"b", None) }, ALL);
+    folder.fold();
+    let path = folder.dir.path().to_owned();
+    let lacking = || {
+        let saved = Saved::open(&path).unwrap();
+        let all = saved.each(present(8, 0), Duration::from_secs(60), |_, _, _| Ok(())).unwrap();
+        [ids_of(&path, b"a").1, ids_of(&path, b"b").1, all.lacks_ids]
+    };
+    assert_eq!(lacking(), [false; 3], "nothing from the gap is in the values yet");
+    let need = Need { since: stamp(6), from: stamp(6), is_restored: false };
+    need.meet(present(CLUSTER, 0), &selection(), &mut folder.values).unwrap();
+    assert_eq!(lacking(), [true; 3]);
+    folder.add(spend(50, b"b", None), ALL);
+    folder.add(spend(100, b"a", None), ALL);
+    assert_eq!(lacking(), [false; 3]);
+}
+
+#[test]
 fn values_that_are_ahead_of_the_feed_lack_ids() {
     let (mut folder, copy) = (Folder::new(), TempDir::new().unwrap());
     for (second, names) in [(1, ["feed.db", "feed.db-wal"]), (2, ["values.db", "values.db-wal"])] {

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use hotshard_client::{Condition, Expiry, Fields, Kind, REMEMBER_IDS_FOR, Write};
 use hotshard_format::ids::MapVersion;
-use hotshard_ledger::{Ids, Last, Present, Saved, Value};
+use hotshard_ledger::{Ids, Last, Overall, Present, Saved, Value};
 use hotshard_map::{Feed, Guard, RestoreStep, Run};
 use serde::Serialize;
 
@@ -58,6 +58,8 @@ struct Summary {
     left_absent: u64,
     /// Those that may lack some ids.
     lacking_ids: u64,
+    /// So may all that were given none, including those that the ledger does not know.
+    others_lack_ids: bool,
     /// The lost ones whose last changes the ledger may lack.
     doubtful: u64,
     ids: u64,
@@ -80,8 +82,8 @@ pub fn run(mut args: Args) -> Result<()> {
     };
     let summary = store(&checks, run)
         .and_then(|summary| {
-            take(&checks, &outset, RestoreStep::End(run), run)
-                .map(|()| Summary { doubtful, ..summary })
+            let end = RestoreStep::End { id: run, lacks_ids: summary.others_lack_ids };
+            take(&checks, &outset, end, run).map(|()| Summary { doubtful, ..summary })
         })
         .context("the restore is incomplete; it is safe to run it again")?;
     args.output.report(&summary, summary.text())
@@ -113,7 +115,15 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
         && restores
             .runs_of_any(&keys)
             .any(|it| it.folder != saved.identity || it.overrules && !it.has_ended);
-    let run = Run { id, keys, folder: saved.identity, guard, overrules, has_ended: false };
+    let run = Run {
+        id,
+        keys,
+        folder: saved.identity,
+        guard,
+        overrules,
+        has_ended: false,
+        lacked_ids: None,
+    };
     take(checks, outset, RestoreStep::Begin(run, restores.clone().into()), id)?;
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
@@ -123,7 +133,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
 
 /// Has the map take the step, and waits until every node knows of that.
 fn take(checks: &Checks<'_>, outset: &Outset, step: RestoreStep, run: u64) -> Result<()> {
-    let ends = matches!(step, RestoreStep::End(_));
+    let ends = matches!(step, RestoreStep::End { .. });
     ensure!(
         !ends || outset.has_kept_writes()?,
         "data is lost or out of reach; see `hotshard status`"
@@ -145,21 +155,22 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
-    let time = saved.each(present, span, |key, last, ids| {
-        unknown.remove(key);
-        let value = match last {
-            Last::Earlier(value) => Some(value),
-            Last::GivenUp(value) => Some(args.stale.then_some(value)),
-            // Its value stays the other folder's, and so do its ids.
-            Last::Present if overrules => return Ok(()),
-            Last::Present => None,
-        };
-        sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
-    })?;
+    let Overall { time, lacks_ids: others_lack_ids } =
+        saved.each(present, span, |key, last, ids| {
+            unknown.remove(key);
+            let value = match last {
+                Last::Earlier(value) => Some(value),
+                Last::GivenUp(value) => Some(args.stale.then_some(value)),
+                // Its value stays the other folder's, and so do its ids.
+                Last::Present if overrules => return Ok(()),
+                Last::Present => None,
+            };
+            sender.add(key, ids, value.map(|value| last_step(value, args.replace)))
+        })?;
     unknown
         .keys()
         .try_for_each(|key| sender.add(key, Ids::default(), Some(last_step(None, true))))?;
-    Ok(Summary { last_change_ms: time.map(|it| it.0), ..sender.finish()? })
+    Ok(Summary { last_change_ms: time.map(|it| it.0), others_lack_ids, ..sender.finish()? })
 }
 
 fn last_step(value: Option<Value>, replaces: bool) -> Write {
@@ -191,6 +202,10 @@ impl Summary {
             if count > 0 {
                 text += &format!("\nKeys that {what}: {count}.");
             }
+        }
+        if self.others_lack_ids {
+            text += "\nA recent gap may hide ids, so keys that were given none answer DATALOSS to all until \
+                     those would have been forgotten.";
         }
         if let Some(millis) = self.last_change_ms {
             let time = humantime::format_rfc3339_millis(

@@ -208,6 +208,58 @@ fn no_spend_from_a_gap_is_charged_again_although_its_budget_has_started_anew() {
     assert_eq!(ask::<(i64, i64)>(&mut local.redis(0), &spend(3)), (1, 800));
 }
 
+/// A budget is charged and deleted before its ledger begins, which later sees one spend on another.
+fn with_a_spend_that_no_ledger_saw() -> (Local, Running) {
+    let local = Local::with(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    write(&local, &["SET key:0 100", "HS.SPEND key:0 100 bid", "DEL key:0"]);
+    write(&local, &["SET key:1 100", "HS.SPEND key:1 100 bid", "DEL key:1"]);
+    let store = local.embed();
+    eventually("the map knows for how long a gap hides ids", || {
+        store.with_map(|map| map.feed.ids_span.as_secs()) == Some(3600)
+    });
+    store.leave(crate::support::PATIENCE);
+    let ledger = super::scanned(&local, "--data late");
+    write(&local, &["HS.SPEND key:1 5 refused", "DEL key:1"]);
+    write(&local, &["SET key:2 900", "HS.SPEND key:2 100 bid"]);
+    tail(&local, "late", 3);
+    (local, ledger)
+}
+
+fn assert_no_repeat_is_charged(local: &Local) {
+    let redis = &mut local.redis(0);
+    for key in ["key:0", "key:1"] {
+        let repeat = format!("HS.SPEND {key} 100 bid");
+        assert!(is_refused_as_lost(redis, &repeat), "{key} while it is absent");
+        ask::<()>(redis, &format!("SET {key} 900"));
+        assert!(is_refused_as_lost(redis, &repeat), "{key} once it is set");
+    }
+    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND key:2 100 bid"), (1, 800));
+    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND key:2 100 new"), (1, 700));
+}
+
+#[test]
+fn no_spend_from_a_gap_is_charged_again_although_its_budget_was_deleted_there() {
+    let (mut local, _ledger) = with_a_spend_that_no_ledger_saw();
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore late"));
+    assert_no_repeat_is_charged(&local);
+}
+
+#[test]
+fn a_new_cluster_refuses_the_ids_that_a_gap_may_hide_until_they_would_be_forgotten() {
+    let (Local { cluster, dir }, ledger) = with_a_spend_that_no_ledger_saw();
+    drop((ledger, cluster));
+    let restored = |seconds: u32| {
+        let flag = format!("--remember-ids={seconds}");
+        let new = Local::with(|spec| spec.add_flags(Role::Node, [flag.as_str()]));
+        succeeds(new.command("restore").arg(dir.path().join("late")));
+        new
+    };
+    assert_no_repeat_is_charged(&restored(3600));
+    let new = restored(1);
+    eventually("ids are taken", || !is_refused_as_lost(&mut new.redis(0), "HS.INCRBY key:3 1 new"));
+}
+
 #[test]
 fn what_a_new_cluster_got_before_it_knew_of_the_ledger_is_only_replaced() {
     let spend = "HS.SPEND budget:0 300 bid";

@@ -77,7 +77,9 @@ impl State {
                     && seen.guard_of_any(&run.keys) == restores.guard_of_any(&run.keys)
                     && seen.runs_of_any(&run.keys).eq(restores.runs_of_any(&run.keys))
             }
-            RestoreStep::End(id) => is_whole && restores.run(*id).is_some_and(|it| !it.has_ended),
+            RestoreStep::End { id, .. } => {
+                is_whole && restores.run(*id).is_some_and(|it| !it.has_ended)
+            }
             RestoreStep::Forgo => restores.guards_any(),
         }
     }
@@ -107,10 +109,13 @@ impl State {
                     it.runs.insert(at.unwrap_or(it.runs.len()), run);
                 });
             }
-            RestoreStep::End(id) => {
+            RestoreStep::End { id, lacks_ids } => {
+                let lacked_ids = lacks_ids.then_some(self.map.ageing.uptime);
                 self.edit_restores(|it| {
                     let mut ended = Vec::from_iter(it.runs.extract_if(.., |run| run.id == id));
-                    ended.iter_mut().for_each(|run| run.has_ended = true);
+                    ended
+                        .iter_mut()
+                        .for_each(|run| (run.has_ended, run.lacked_ids) = (true, lacked_ids));
                     it.runs.extend(ended);
                     if it.runs.iter().all(|run| run.has_ended) {
                         let ended = it.ended();
@@ -175,8 +180,20 @@ mod tests {
     fn begin(state: &mut State, id: u64, guard: Guard) {
         let keys =
             Selection { prefixes: vec![b"k".into()], part: (NonZeroU32::MIN, NonZeroU32::MIN) };
-        let run = Run { id, keys, folder: 0, guard, overrules: false, has_ended: false };
+        let run = Run {
+            id,
+            keys,
+            folder: 0,
+            guard,
+            overrules: false,
+            has_ended: false,
+            lacked_ids: None,
+        };
         state.restore_step(RestoreStep::Begin(run, state.map.feed.restores.clone().into()));
+    }
+
+    fn end(id: u64) -> RestoreStep {
+        RestoreStep::End { id, lacks_ids: false }
     }
 
     #[test]
@@ -188,7 +205,7 @@ mod tests {
         begin(&mut state, 2, Guard::Lost);
         begin(&mut state, 3, Guard::Lost);
         for (id, guard) in [(1, Some(Guard::Lost)), (2, Some(Guard::Lost)), (3, None)] {
-            state.restore_step(RestoreStep::End(id));
+            state.restore_step(end(id));
             assert_eq!(state.map.feed.restores.guard(b"key"), guard);
             assert!(!state.map.feed.restores.is_restoring(id, b"key"));
         }
@@ -215,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_late_beginning_reopens_nothing() {
-        for ending in [RestoreStep::End(1), RestoreStep::Forgo] {
+        for ending in [end(1), RestoreStep::Forgo] {
             let mut state = after_loss();
             let seen = state.map.feed.restores.clone();
             begin(&mut state, 1, Guard::Lost);
@@ -228,7 +245,7 @@ mod tests {
 
     #[test]
     fn a_run_that_replaces_live_keys_guards_them_until_it_ends_or_is_given_up() {
-        for ending in [RestoreStep::End(1), RestoreStep::Forgo] {
+        for ending in [end(1), RestoreStep::Forgo] {
             let mut state = with_servers(3);
             state.adopt(Rules::LATEST);
             state.note_kept(vec![b"k".into()]);
@@ -246,7 +263,7 @@ mod tests {
         let mut state = after_loss();
         begin(&mut state, 1, Guard::Replaced);
         state.note_forfeit();
-        state.restore_step(RestoreStep::End(1));
+        state.restore_step(end(1));
         assert_eq!(state.map.feed.restores.guard(b"key"), Some(Guard::Replaced));
     }
 }

@@ -140,6 +140,7 @@ impl Steward {
     pub fn has_young_ids(&self, ctx: &Context) -> bool {
         !self.writes.ids.latest.has_come(forgetting_time(ctx))
             || lost_until(ctx, ctx.map.ageing.last_loss).is_some()
+            || restoring::lacking_runs(ctx).next().is_some()
     }
 }
 

@@ -7,15 +7,30 @@
 use hotshard_format::feed::Op;
 use hotshard_format::time::Uptime;
 use hotshard_format::write::{Error, Outcome, Restoring, Write};
-use hotshard_map::Guard;
+use hotshard_map::{Guard, Run};
 
-use super::remember_until;
+use super::{Recent, lost_until, remember_until};
 use crate::context::Context;
 use crate::steward::write::apply::{State, is_blind};
 
 #[inline]
 pub fn restoring(write: &Write) -> Option<Restoring> {
     if let Some(Write::Restoring(head)) = write.steps().first() { Some(*head) } else { None }
+}
+
+/// The restores that could not give back all the ids which may still be repeated, nor name the keys that had them.
+#[inline]
+pub fn lacking_runs(ctx: &Context) -> impl Iterator<Item = &Run> {
+    ctx.map.feed.restores.runs.iter().filter(|run| lost_until(ctx, run.lacked_ids).is_some())
+}
+
+/// Whether such a restore has left the key without ids. After a loss in this cluster, one that has no mark has kept its own.
+#[inline]
+pub fn may_lack_ids(ctx: &Context, key: &[u8], recent: &Recent) -> bool {
+    lacking_runs(ctx).any(|run| {
+        let is_bare = run.guard != Guard::Lost && recent.as_bytes().is_empty();
+        (is_bare || recent.chunks().are_lost()) && run.keys.has(key)
+    })
 }
 
 /// Lets `apply` apply as much of the write as the key's guard allows.
