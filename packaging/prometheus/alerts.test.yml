@@ -82,6 +82,21 @@ tests:
           - { labels: '{alertname="HotshardLedgerGap", instance="back"}', value: 1 }
           - { labels: '{alertname="HotshardLedgerGap", instance="prompt"}', value: 1 }
 
+  - name: a ledger that stays down is behind until it is back or is no target
+    interval: 1m
+    input_series:
+      - { series: 'hotshard_ledger_lag_seconds{job="hotshard", instance="down"}', values: 0.1 0.1 stale }
+      - { series: 'up{job="hotshard", instance="down"}', values: 1 1 0x180 }
+      - { series: 'hotshard_ledger_lag_seconds{job="hotshard", instance="back"}', values: 0.1 0.1 stale _x87 0.1x90 }
+      - { series: 'up{job="hotshard", instance="back"}', values: 1 1 0x87 1x90 }
+      - { series: 'hotshard_ledger_lag_seconds{job="hotshard", instance="retired"}', values: 0.1 0.1 stale }
+      - { series: 'up{job="hotshard", instance="retired"}', values: 1 1 0x87 stale }
+      - { series: 'up{job="hotshard", instance="node"}', values: 1 1 0x180 }
+    promql_expr_test:
+      - eval_time: 3h
+        expr: count by (instance) (ALERTS{alertname="HotshardLedgerBehind", alertstate="firing"})
+        exp_samples: [{ labels: '{instance="down"}', value: 1 }]
+
   - name: keys that wait for a restore are an alarm in a healthy cluster
     interval: 1m
     input_series:

@@ -159,8 +159,10 @@ groups:
   - name: hotshard-ledger
     rules:
       - alert: HotshardLedgerBehind
-        # One that does not run, as on a full disk, is behind too.
-        expr: last_over_time(hotshard_ledger_lag_seconds[1h]) unless hotshard_ledger_lag_seconds <= 1
+        # One that does not run, as on a full disk, is behind too, for as long as it is a target.
+        expr: |
+          (last_over_time(hotshard_ledger_lag_seconds[1h]) unless hotshard_ledger_lag_seconds <= 1)
+          or (up == 0 and on (job, instance) ALERTS{alertname="HotshardLedgerBehind"})
         for: 1m
         labels: { severity: critical }
         annotations:
