@@ -16,7 +16,7 @@ pub struct Feed {
     /// One whose items cannot be kept any longer is taken out. That is how it learns of its gap.
     pub ledgers: BTreeMap<LedgerId, Ledger>,
     pub items: BTreeMap<Topic, Item>,
-    /// The cleaned segments that are still items. No slot points at them, so nothing waits for them.
+    /// The cleaned segments that are still items. No slot points at them.
     pub retained: BTreeMap<SegmentId, Segment>,
     /// The keys that have been given their ids back since the last loss, including those that had none.
     pub restored: Vec<Selection>,

@@ -217,7 +217,7 @@ fn stalled_upgrade(view: View) -> Option<Refusal> {
 }
 
 fn left_on(server: ServerId, view: View) -> Progress {
-    Progress::Pending(view.state.census.count(|_, homes| homes.include(server)))
+    Progress::Pending(view.state.left_on(server))
 }
 
 /// Where another process would show that this server is gone. An earlier release did not store where a

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
-use hotshard_map::{Berth, Change, Segment, Server, Side, Tables};
+use hotshard_map::{Berth, Change, Rules, Segment, Server, Side, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
@@ -190,10 +190,17 @@ impl State {
         }
     }
 
+    /// The replicas that a drain of the server waits for. Those that only ledgers need count while repair would copy them.
+    pub(crate) fn left_on(&self, id: ServerId) -> u64 {
+        let retained = crate::repair::retained(&self.map).filter(|homes| homes.include(id));
+        let retained = if self.map.before(Rules::V0_5) { 0 } else { retained.count() as u64 };
+        self.census.count(|_, homes| homes.include(id)) + retained
+    }
+
     /// The servers that are up and draining, each with the replicas that it still has.
     pub(crate) fn drains(&self) -> impl Iterator<Item = (ServerId, u64)> {
         let draining = self.map.servers.iter().filter(|(_, row)| row.draining && row.up);
-        let left = draining.map(|(&id, _)| (id, self.census.count(|_, homes| homes.include(id))));
+        let left = draining.map(|(&id, _)| (id, self.left_on(id)));
         left.filter(|(_, left)| *left > 0)
     }
 
@@ -209,7 +216,7 @@ impl State {
         let drained = self.map.servers.iter().filter(|&(id, row)| {
             row.draining
                 && !(row.up && self.pool.arenas[id].has_retired())
-                && self.census.count(|_, homes| homes.include(*id)) == 0
+                && self.left_on(*id) == 0
                 && self.map.circles.all().all(|circle| !circle.contains(id))
         });
         for id in drained.map(|(id, _)| *id).collect::<Vec<ServerId>>() {
