@@ -18,6 +18,7 @@ use crate::probe::http_get;
 use crate::spawner::{self, Spawner};
 use crate::spec::{SPARE, Spec};
 
+const AWAITS_RESTORE: &str = "keys wait for `hotshard restore`";
 const POLL: Duration = Duration::from_millis(25);
 const LEDGER_LEAD: Duration = Duration::from_secs(15);
 const LOG_LINES_SHOWN: usize = 15;
@@ -108,6 +109,7 @@ impl Cluster {
         for process in &running {
             match process.metrics.map(|address| http_get(address, "/health")) {
                 None | Some(Ok((200, _))) => {}
+                Some(Ok((_, body))) if body.contains(AWAITS_RESTORE) => {}
                 Some(Ok((_, body))) => return Some(format!("{}: {}", process.name(), body.trim())),
                 Some(Err(error)) => return Some(format!("{}: {error}", process.name())),
             }
@@ -120,15 +122,20 @@ impl Cluster {
             let wanted = running.iter().filter(|process| process.role == role).count();
             status[field].as_u64() >= Some(wanted as u64)
         };
-        let serves = (status["healthy"] == true || Self::is_just_full(&status))
+        let serves = (Self::is_sound(&status) || Self::is_just_full(&status))
             && alive("nodes", Role::Node)
             && alive("memory_servers", Role::MemoryServer);
         (!serves).then(|| format!("its status is {status}"))
     }
 
+    /// Whether a status is healthy, or would be after a restore, which needs a cluster that serves.
+    pub fn is_sound(status: &Value) -> bool {
+        status["healthy"] == true || count_problems(status) == Some(0)
+    }
+
     /// Whether a full pool is the only problem in a status. Such a cluster serves all but puts.
     pub fn is_just_full(status: &Value) -> bool {
-        status["space"] == "Full" && status["problems"].as_array().is_some_and(|all| all.len() == 1)
+        status["space"] == "Full" && count_problems(status) == Some(1)
     }
 
     /// What `hotshard status --json` prints.
@@ -288,6 +295,12 @@ impl Drop for Cluster {
         self.children.iter_mut().flatten().for_each(|child| drop(child.kill()));
         self.children.iter_mut().flatten().for_each(|child| drop(child.wait()));
     }
+}
+
+/// It leaves out that keys wait for a restore.
+fn count_problems(status: &Value) -> Option<usize> {
+    let all = status["problems"].as_array()?.iter();
+    Some(all.filter(|it| !it.to_string().contains(AWAITS_RESTORE)).count())
 }
 
 /// A ledger that follows before the nodes have formed the cluster begins with no gap. If it is late, it scans.

@@ -271,6 +271,9 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
+    if status.unrestored_prefixes > 0 {
+        problems.push("a ledger's keys wait for `hotshard restore`; if its folder is gone, run `hotshard accept-loss --no-restore`".to_owned());
+    }
     if status.space == Space::Full {
         problems.push("the pool is full".to_owned());
     } else if let Some(span) = leader.and_then(|leader| leader.cleaner.long_shortage(view)) {
@@ -289,10 +292,7 @@ fn warnings(status: &Status) -> Vec<String> {
         ),
     });
     let crowded = "the pool is crowded: new keys and longer values are refused, so that the rest can be written";
-    let unrestored = "a ledger's keys wait for `hotshard restore`; if its folder is gone, run `hotshard accept-loss --no-restore`";
-    let refusals =
-        [(status.space == Space::Crowded, crowded), (status.unrestored_prefixes > 0, unrestored)];
-    loss.into_iter().chain(refusals.iter().filter(|it| it.0).map(|it| it.1.to_owned())).collect()
+    loss.into_iter().chain((status.space == Space::Crowded).then(|| crowded.to_owned())).collect()
 }
 
 fn late_parts(status: &Status, view: View) -> Vec<String> {

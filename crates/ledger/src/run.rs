@@ -130,7 +130,9 @@ impl Ledger {
         let complete = Some(writer.head.standing.complete.0).filter(|it| *it > 0);
         let first_lag =
             Duration::from_millis(complete.map_or(0, |it| clock::now().wall.0.saturating_sub(it)));
-        *watch.0.state.lock() = State { started, first_lag, gaps, bytes, ..State::default() };
+        let has_lapsed = writer.head.standing.has_lapsed(values.head.scanned);
+        *watch.0.state.lock() =
+            State { started, first_lag, gaps, bytes, has_lapsed, ..State::default() };
         let (position, keeper) =
             (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
         let Stamp { cluster, version } = writer.head.standing.whole_since;
@@ -295,7 +297,7 @@ impl Parts<'_> {
         let (from, is_restored) = (Stamp { cluster, version }, restores.have_ended(self.selection));
         state.need =
             (may_scan && version > MapVersion(0)).then_some(Need { since, from, is_restored });
-        state.has_lapsed = !is_awaited && writer.head.standing.has_lapsed(scanned);
+        state.has_lapsed = writer.head.standing.has_lapsed(scanned);
         (state.follows, state.complete) = (follows, state.complete.max(complete));
         if state.gaps < writer.head.gaps {
             state.last_gap = Some(clock::now().moment);

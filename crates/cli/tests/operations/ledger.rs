@@ -181,7 +181,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     restoring::cut_power(&mut local);
     assert!(succeeds(&mut local.command("accept-loss")).contains("hotshard restore"));
     local.wait_serving();
-    let is_awaited = || local.json("status")["warnings"].to_string().contains("hotshard restore");
+    let is_awaited = || local.json("status")["problems"].to_string().contains("hotshard restore");
     assert!(is_awaited());
     let (data, dump) = (local.path("ledger-0"), local.path("old.dump"));
     let check = |cluster: &Local, of_second: i64| {
@@ -373,6 +373,22 @@ fn a_ledger_with_an_old_disk_has_a_gap_and_its_consumer_is_told() {
     fails(command.current_dir(&local.dir), "gone back to an older state");
     std::fs::remove_file(local.path("ledger-0.cursor")).unwrap();
     assert_eq!(tail(&local, "ledger-0", 1), [json!({"key": "", "op": "gap"})]);
+}
+
+#[test]
+fn a_drain_leaves_two_replicas_of_what_is_kept_for_a_ledger() {
+    let mut local =
+        Local::with(|spec| (spec.ledger, spec.memory) = (vec!["budget:".into()], 512 << 20));
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let value = "x".repeat(200_000);
+    (0..100).for_each(|nth| ask::<()>(&mut local.redis(0), &format!("SET budget:{nth} {value}")));
+    change_stewards(&mut local);
+    let store = local.embed();
+    succeeds(&mut local.command("drain memory-server-0"));
+    let status = local.json("status");
+    let kept = store.with_map(|map| map.feed.retained.len()).unwrap();
+    store.leave(crate::support::PATIENCE);
+    assert!(kept > 0 && status["under_replicated"] == 0, "{kept} are kept: {status}");
 }
 
 #[test]

@@ -256,7 +256,7 @@ impl Stage {
                 })
                 .collect();
             let just_full = filled && Cluster::is_just_full(&status);
-            if (status["healthy"] == true || just_full)
+            if (Cluster::is_sound(&status) || just_full)
                 && status["leading"] == true
                 && status["under_replicated"] == 0
                 && (!has_racks || status["survives_rack_loss"] == true)

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use hotshard_coordinator::{Monitor, Phase, Status};
 use hotshard_map::Space;
-use hotshard_metrics::{Samples, Subject};
+use hotshard_metrics::{Awaited, Samples, Subject};
 
 pub struct Measured(pub Monitor);
 
-impl Subject for Measured {
-    fn health(&self) -> Result<(), String> {
+impl Measured {
+    fn serves(&self) -> Result<(), String> {
         let (health, status) = (self.0.health(), self.0.status());
         if let Some(doubt) = self.0.doubt() {
             return Err(doubt.to_string());
@@ -26,6 +26,21 @@ impl Subject for Measured {
             (_, None) => Err("there is no leader".to_owned()),
             (Phase::CatchingUp, _) => Err("catching up".to_owned()),
         }
+    }
+}
+
+impl Subject for Measured {
+    fn health(&self) -> Result<(), String> {
+        self.serves()?;
+        match self.0.status().unrestored_prefixes {
+            0 => Ok(()),
+            _ => Err("a ledger's keys wait for `hotshard restore`".to_owned()),
+        }
+    }
+
+    /// A restore needs the coordinators, so their restarts do not wait for it.
+    fn readiness(&self) -> Awaited<'_> {
+        Box::pin(async { self.serves() })
     }
 
     fn measure(&self, samples: &mut Samples) {

@@ -5,7 +5,7 @@ use hotshard_cluster::{Role, Signal};
 use hotshard_format::slot::Fingerprint;
 use hotshard_map::Map;
 
-use super::restoring::settle;
+use super::restoring::catch_up;
 use super::{ask, tail, with_ledger};
 use crate::support::{Local, PATIENCE, eventually, succeeds};
 
@@ -48,25 +48,36 @@ fn map_of(store: &Store) -> Map {
     map.unwrap()
 }
 
+/// Returns a cluster that has lost its pool and so many stewards, and the number of their budgets. On a crowded host
+/// other stewards may be evicted too, and then it starts over.
+fn after_a_loss(nodes: usize, prepare: impl Fn(&mut Local)) -> (Local, u64) {
+    for _ in 0..5 {
+        let mut local = with_budgets();
+        prepare(&mut local);
+        let orphans = lose_pool_and_nodes(&mut local, nodes);
+        if orphans < KEYS && (orphans > 0) == (nodes > 0) {
+            return (local, orphans);
+        }
+        eprintln!("{orphans} budgets lost their stewards when {nodes} were restarted");
+    }
+    panic!("the wrong stewards ended in every try");
+}
+
 #[test]
 fn no_key_is_in_doubt_if_its_steward_has_outlived_the_pool() {
-    let mut local = with_budgets();
-    let orphans = lose_pool_and_nodes(&mut local, 0);
-    assert_eq!(local.json("restore ledger-0")["doubtful"], orphans);
+    let (local, _) = after_a_loss(0, |_| {});
+    assert_eq!(local.json("restore ledger-0")["doubtful"], 0);
 }
 
 #[test]
 fn only_the_keys_of_a_steward_that_went_with_the_pool_are_in_doubt() {
-    let mut local = with_budgets();
-    let orphans = lose_pool_and_nodes(&mut local, 1);
+    let (local, orphans) = after_a_loss(1, |_| {});
     assert_eq!(local.json("restore ledger-0")["doubtful"], orphans);
 }
 
 #[test]
 fn the_map_shows_the_same_doubts_for_a_ledger_that_has_not_seen_the_loss() {
-    let mut local = with_budgets();
-    local.cluster.kill(Role::Ledger, 0).unwrap();
-    let orphans = lose_pool_and_nodes(&mut local, 1);
+    let (local, orphans) = after_a_loss(1, |local| local.cluster.kill(Role::Ledger, 0).unwrap());
     // This flag spares it the wait for the ledger.
     assert_eq!(local.json("restore ledger-0 --stale")["doubtful"], orphans);
 }
@@ -97,15 +108,19 @@ fn restore_without_the_logs_of_ended_nodes(signal: Signal, tries: u32) {
     // On a crowded host a node may have been evicted, which is the other case.
     if signal == Signal::TERM && evictions(&local) > before {
         assert!(tries > 1, "a node was evicted in every try");
+        eprintln!("a node was evicted; {} tries are left", tries - 1);
         drop(local);
         return restore_without_the_logs_of_ended_nodes(signal, tries - 1);
     }
     let orphans = lose_pool_and_nodes(&mut local, 0);
     local.cluster.restart(Role::Ledger, 0).unwrap();
-    settle(&local);
+    catch_up(&local, "");
     let output = local.command("restore ledger-0 --json").output().unwrap();
-    let summary = serde_json::from_slice(&output.stdout).unwrap_or(serde_json::Value::Null);
-    assert_eq!(summary["doubtful"], orphans, "the ledger counts as behind: {output:?}");
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!complaint.contains("values may be out of date"), "the ledger counts as behind");
+    assert!(output.status.success(), "{complaint}");
+    let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(summary["doubtful"], orphans);
 }
 
 #[test]

@@ -16,15 +16,19 @@ fn lag(local: &Local) -> Option<f64> {
     text.lines().find_map(|it| it.strip_prefix("hotshard_ledger_lag_seconds "))?.parse().ok()
 }
 
-/// Waits until the ledger has all that was written so far.
+/// Waits until the ledger has all that was written so far, and needs no scan.
 pub fn settle(local: &Local) {
+    catch_up(local, "hotshard_ledger_scanning 0");
+}
+
+/// Waits until the ledger has all that is left of the changes so far, and its metrics have this text.
+pub fn catch_up(local: &Local, text: &str) {
     let (metrics, began) =
         (local.cluster.process(Role::Ledger, 0).metrics.unwrap(), Instant::now());
     eventually("the ledger has caught up", || {
         let waited = began.elapsed().saturating_sub(REQUEST_LIMIT).as_secs_f64();
         lag(local).is_some_and(|lag| lag < waited)
-            && http_get(metrics, "/metrics")
-                .is_ok_and(|it| it.1.contains("hotshard_ledger_scanning 0"))
+            && http_get(metrics, "/metrics").is_ok_and(|it| it.1.contains(text))
             && matches!(http_get(metrics, "/ready"), Ok((200, _)))
     });
 }
@@ -120,7 +124,7 @@ fn a_ledger_that_was_behind_restores_nothing_unless_it_is_told_to() {
     lose_all(&mut local);
     fails(&mut local.command("restore ledger-0"), "may be out of date");
     local.cluster.restart(Role::Ledger, 0).unwrap();
-    settle(&local);
+    catch_up(&local, "hotshard_ledger_scanning 1");
     fails(&mut local.command("restore ledger-0"), "may be out of date");
     assert_eq!(budgets(&local), [None]);
     succeeds(&mut local.command("restore ledger-0 --stale"));
@@ -142,6 +146,25 @@ fn a_metric_shows_that_keys_wait_for_a_restore() {
     shows(&local, 2);
     succeeds(&mut local.command("restore ledger-0 --stale"));
     shows(&local, 0);
+}
+
+#[test]
+fn a_cluster_is_not_healthy_while_keys_wait_for_a_restore() {
+    let mut local = with_dead_ledger();
+    let answers = |local: &Local, path, code| {
+        let mut all = (0..3).filter_map(|it| local.cluster.process(Role::Coordinator, it).metrics);
+        all.all(|at| http_get(at, path).is_ok_and(|it| it.0 == code))
+    };
+    lose_all(&mut local);
+    fails(&mut local.command("status --check"), "not healthy");
+    eventually("the coordinators are ready but not healthy", || {
+        answers(&local, "/ready", 200) && answers(&local, "/health", 503)
+    });
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    eventually("the cluster is healthy", || {
+        let check = local.command("status --check").output().unwrap();
+        check.status.success() && answers(&local, "/health", 200)
+    });
 }
 
 #[test]
@@ -315,7 +338,7 @@ fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
     local.wait_serving();
     write(&local, &["SET budget:0 7", "DEL budget:0"]);
     local.cluster.restart(Role::Ledger, 0).unwrap();
-    settle(&local);
+    catch_up(&local, "");
     let mut lines = tail(&local, "ledger-0", 1);
     assert_eq!(lines[0]["op"], "gap");
     // A steward that lives on appends the pages of its last second again.
@@ -433,7 +456,7 @@ fn a_ledger_is_behind_although_the_steward_whose_change_it_missed_died_at_once()
     lose_all(&mut local);
     fails(&mut local.command("restore ledger-0"), "may be out of date");
     local.cluster.restart(Role::Ledger, 0).unwrap();
-    settle(&local);
+    catch_up(&local, "hotshard_ledger_scanning 1");
     fails(&mut local.command("restore ledger-0"), "may be out of date");
     assert_eq!(budgets(&local), [None]);
 }
