@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-Found as a lead by an independent test.
+Found as a lead by an independent test, and traced in the code.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A drain also counts the retained segments that repair would copy, which are thos
 
 ## The test
 
-`a_drain_leaves_two_replicas_of_what_is_kept_for_a_ledger` in `crates/cli/tests/operations/ledger.rs`.
+`a_drain_waits_for_what_is_kept_for_a_ledger_while_the_pool_has_room` in `crates/control/src/state/tests.rs`. `a_drain_leaves_two_replicas_of_what_is_kept_for_a_ledger` in `crates/cli/tests/operations/ledger.rs` shows on real processes that such a drain ends.
 
 ## The cost
 

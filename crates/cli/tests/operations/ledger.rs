@@ -378,17 +378,22 @@ fn a_ledger_with_an_old_disk_has_a_gap_and_its_consumer_is_told() {
 #[test]
 fn a_drain_leaves_two_replicas_of_what_is_kept_for_a_ledger() {
     let mut local =
-        Local::with(|spec| (spec.ledger, spec.memory) = (vec!["budget:".into()], 512 << 20));
+        Local::with(|spec| (spec.ledger, spec.memory) = (vec!["budget:".into()], 256 << 20));
     local.cluster.kill(Role::Ledger, 0).unwrap();
-    let value = "x".repeat(200_000);
-    (0..100).for_each(|nth| ask::<()>(&mut local.redis(0), &format!("SET budget:{nth} {value}")));
+    (0..30).for_each(|nth| ask::<()>(&mut local.redis(0), &format!("SET budget:{nth} 9")));
     change_stewards(&mut local);
-    let store = local.embed();
-    succeeds(&mut local.command("drain memory-server-0"));
-    let status = local.json("status");
-    let kept = store.with_map(|map| map.feed.retained.len()).unwrap();
+    let (store, large) = (local.embed(), format!("SET other {}", "x".repeat(500_000)));
+    let kept = || store.with_map(|map| map.feed.retained.clone()).unwrap_or_default();
+    eventually("a segment is cleaned and kept", || {
+        (0..10).for_each(|_| ask::<()>(&mut local.redis(0), &large));
+        !kept().is_empty()
+    });
+    let server = kept().into_values().next().unwrap().replicas[0].server;
+    let address = store.with_map(|map| map.servers.clone()).unwrap()[&server].address.clone();
+    succeeds(&mut local.command(&format!("drain {address}")));
+    let (status, kept) = (local.json("status"), kept());
     store.leave(crate::support::PATIENCE);
-    assert!(kept > 0 && status["under_replicated"] == 0, "{kept} are kept: {status}");
+    assert!(!kept.is_empty() && status["under_replicated"] == 0, "{kept:?} are kept: {status}");
 }
 
 #[test]

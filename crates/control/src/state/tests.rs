@@ -526,3 +526,23 @@ fn no_table_takes_the_segments_that_deletes_need() {
         assert!(after.free > after.deep);
     }
 }
+
+#[test]
+fn a_drain_waits_for_what_is_kept_for_a_ledger_while_the_pool_has_room() {
+    use hotshard_map::{FeedChange, Segment, Space};
+    let mut state = with_servers(3);
+    state.adopt(Rules::LATEST);
+    state.watch("3".to_owned(), true, state.roster.revision);
+    state.add_server("3".to_owned(), 20_000, REGION);
+    let server = state.roster.last_server;
+    assert_eq!(state.left_on(server), 0);
+    let replicas = [ServerId(1), server].map(|server| Extent { server, offset: 0 }).into();
+    let row = Segment { born: state.map.version, replicas, state: SegmentState::Sealed };
+    state.change(Change::Feed(FeedChange::Retained(SegmentId(999), Some(row))));
+    state.drain_server(server, true, state.roster.revision);
+    for (space, stays) in [(Space::Ample, true), (Space::Crowded, false)] {
+        state.map.globals.space = space;
+        state.remove_drained_servers();
+        assert_eq!(state.map.servers.contains_key(&server), stays, "{space:?}");
+    }
+}
