@@ -15,6 +15,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
+use crate::rival::Rival;
 use crate::standing::{LEAST_SPAN, Standing};
 
 const FILE: &str = "feed.db";
@@ -64,6 +65,8 @@ pub struct Head {
     /// In the cluster of its standing.
     #[serde(deserialize_with = "database::appended")]
     pub doubts: Doubts,
+    #[serde(deserialize_with = "database::appended")]
+    pub rival: Option<Rival>,
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
@@ -263,6 +266,7 @@ impl Writer {
             skipped: 0,
             file: None,
             doubts: Doubts::default(),
+            rival: None,
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;

@@ -9,6 +9,7 @@ mod feed;
 mod ids;
 mod lines;
 mod onlooker;
+mod rival;
 mod run;
 mod saved;
 mod scan;

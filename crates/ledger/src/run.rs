@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 
 use crate::Selection;
 use crate::feed::{Block, Kept, Reader, Retention, Writer};
+use crate::rival::Rival;
 use crate::scan::{Need, Scan};
 use crate::standing::Timing;
 use crate::values::{Present, Stamp, Values};
@@ -249,6 +250,14 @@ impl Parts<'_> {
         let (head, is_awaited) =
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         head.standing.learn_span(delivery.ids_span);
+        let era = Stamp { cluster, version: delivery.last_forfeit };
+        let has_rival = restores.runs_of_any(self.selection).any(|run| run.folder != head.identity);
+        let is_first_era = era.version == MapVersion(0);
+        let has_no_past =
+            is_first_era && head.is_whole && head.standing.whole_since.cluster == cluster;
+        let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past;
+        let rival = has_rival.then_some(Rival { era, is_sure, scanned });
+        head.rival = head.rival.filter(|it| it.era == era).or(rival);
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
             if matches!(how, Beginning::After(_))
@@ -264,6 +273,10 @@ impl Parts<'_> {
             writer.leaps = true;
             let is_foreign = restores.guard_of_any(self.selection) >= Some(Guard::Foreign);
             head.standing.begin((how, since), scanned, is_foreign);
+        }
+        // A later gap may hide changes from before the loss.
+        if let Some(rival) = head.rival.as_mut().filter(|_| !is_first_era) {
+            rival.is_sure &= !head.standing.has_lapsed(scanned);
         }
         // A ledger that starts over has other reasons to doubt all that it had.
         let starts_over = matches!(begins, Some(Beginning::First | Beginning::Late));
@@ -354,7 +367,8 @@ impl Parts<'_> {
                 next_fold = Instant::now() + FOLD_EVERY;
             }
             if Instant::now() >= next_purge {
-                self.purge(&mut values)?;
+                let since = scan.as_ref().map(|scan| scan.need.since);
+                values.purge(self.retention, clock::now().wall, since)?;
                 next_purge = Instant::now() + PURGE_EVERY.min(self.retention.age).max(FOLD_EVERY);
             }
             if let Some(scan) = &mut scan {
@@ -387,17 +401,6 @@ impl Parts<'_> {
             thread::sleep(POLL);
         }
         Ok(values)
-    }
-
-    /// Forgets the keys that have been deleted for longer than the retention. It checks all rows too.
-    fn purge(self, values: &mut Values) -> Result<()> {
-        let (mut old, now) = (Vec::new(), clock::now().wall);
-        values.each(|key, row| {
-            let is_old = row.value.is_none() && self.retention.is_over(row.time, now);
-            old.extend(is_old.then(|| (key.to_vec(), ())));
-            Ok(())
-        })?;
-        values.edit(old, |_, ()| None)
     }
 }
 

@@ -13,6 +13,7 @@ use crate::Selection;
 use crate::feed::Blocks;
 use crate::ids::{Ids, Recent};
 use crate::onlooker::Onlooker;
+use crate::rival::Rival;
 use crate::standing::Standing;
 use crate::values::{Present, Row, Stamp, Value, Values};
 
@@ -45,6 +46,7 @@ pub struct Saved {
     standing: Standing,
     position: Position,
     doubts: Doubts,
+    rival: Option<Rival>,
     values: Values,
     unfolded: foldhash::HashMap<Vec<u8>, Row>,
     /// The block after those.
@@ -57,7 +59,7 @@ impl Saved {
         let feed = Onlooker::new(folder);
         // A missing folder is named by its feed.
         feed.head()?;
-        let values = Values::snapshot(folder, &feed)?;
+        let mut values = Values::snapshot(folder, &feed)?;
         let (unfolded, end) = values.unfolded(&feed, usize::MAX)?;
         values.each(|_, _| Ok(()))?;
         let mut head = feed.head()?;
@@ -71,6 +73,7 @@ impl Saved {
             standing: head.standing,
             position: head.position,
             doubts: head.doubts,
+            rival: head.rival,
             feed,
             values,
             unfolded,
@@ -92,9 +95,48 @@ impl Saved {
         self.unfolded.iter().try_for_each(|(key, row)| show(key, row.clone()))
     }
 
-    /// Gives the keys that have changed in the `present` era their last values from before it, as far as the
-    /// feed has those since its last gap.
-    pub fn go_back_before(&mut self, present: Present) -> Result<()> {
+    fn rival(&self, present: Present) -> Option<Rival> {
+        self.rival.filter(|it| present.has(it.era))
+    }
+
+    /// Whether the ledger has taken in another folder's restore, and its own values from before that may be out of date.
+    pub fn was_stale_before_rival(&self, present: Present) -> bool {
+        self.rival(present).is_some_and(|it| !it.is_sure)
+    }
+
+    /// Gives the keys the values that they had before another folder's restore.
+    fn go_back_before_rival(&mut self, era: Stamp, deletes_unknown: bool) -> Result<()> {
+        let mut latest = std::mem::take(&mut self.unfolded);
+        let mut go_back = |key: &[u8], row: Row, is_unfolded: bool| {
+            let Row { time, own, .. } = row.clone();
+            let row = match own
+                .filter(|it| it.era == era && (it.stamp.is_some() || deletes_unknown))
+            {
+                Some(own) => {
+                    Row { stamp: own.stamp.unwrap_or_default(), time, value: own.value, own: None }
+                }
+                None if is_unfolded => row,
+                None => return,
+            };
+            self.unfolded.insert(key.into(), row);
+        };
+        self.values.each(|key, row| {
+            match latest.remove(key) {
+                Some(later) => go_back(key, later.after(Some(row), Some(era)), true),
+                None => go_back(key, row, false),
+            }
+            Ok(())
+        })?;
+        latest.into_iter().for_each(|(key, row)| go_back(&key, row.after(None, Some(era)), true));
+        Ok(())
+    }
+
+    /// Takes another folder's restore back, with all that was written since. Other keys that have changed in the
+    /// `present` era get their last values from before it, as far as the feed has those since its last gap.
+    pub fn go_back_before(&mut self, present: Present, deletes_unknown: bool) -> Result<()> {
+        if let Some(rival) = self.rival(present) {
+            self.go_back_before_rival(rival.era, deletes_unknown)?;
+        }
         let (mut sought, mut is_earlier) = (foldhash::HashSet::default(), false);
         self.each_value(present, |key, last| {
             sought.extend((last == Last::Present).then(|| key.to_vec()))
@@ -112,7 +154,7 @@ impl Saved {
                         && let Some(key) = sought.take(group.key)
                     {
                         let value = group.left.map(|held| Value::over(None, held));
-                        self.unfolded.insert(key, Row { stamp, time: page.time, value });
+                        self.unfolded.insert(key, Row { stamp, time: page.time, value, own: None });
                     }
                 }
             }
@@ -162,7 +204,10 @@ impl Saved {
         span: Duration,
         mut visit: impl FnMut(&[u8], Last, Ids) -> Result<()>,
     ) -> Result<Overall> {
-        let known = (self.standing, self.values.head.scanned);
+        // A scan of the present era has added nothing to the values from before it.
+        let scans = [Some(self.values.head.scanned), self.rival(present).map(|it| it.scanned)];
+        let scanned = scans.into_iter().flatten().find(|it| !present.has(*it));
+        let known = (self.standing, scanned.unwrap_or_default());
         let mut recent = Recent::read((&self.feed, self.end), known, present, span)?;
         self.rows(|key, row| {
             let is_saved = row.value.is_some() && !present.has(row.stamp);

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
-use crate::feed::{self, Blocks};
+use crate::feed::{self, Blocks, Retention};
+use crate::rival::Own;
 
 const FILE: &str = "values.db";
 const LOG: &str = "values.db-wal";
@@ -82,6 +83,8 @@ pub struct Row {
     pub time: UnixMillis,
     /// `None` if the key was deleted.
     pub value: Option<Value>,
+    #[serde(deserialize_with = "database::appended")]
+    pub own: Option<Box<Own>>,
 }
 
 impl Row {
@@ -92,7 +95,9 @@ impl Row {
 
     /// About what it takes in a hash table.
     fn room(&self) -> usize {
-        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
+        let room = |value: &Option<Value>| value.as_ref().map_or(0, |it| it.bytes.capacity());
+        let own = self.own.as_ref().map_or(0, |own| size_of::<Own>() + room(&own.value));
+        2 * size_of::<Self>() + room(&self.value) + own
     }
 }
 
@@ -111,6 +116,8 @@ pub struct Head {
 pub struct Values {
     database: Connection,
     pub head: Head,
+    /// The era of the feed's [rival](crate::rival), as of the last blocks that were read.
+    pub rivalled: Option<Stamp>,
     folder: PathBuf,
     /// The inode of the [`INDEX`] that it uses.
     index: Option<u64>,
@@ -161,7 +168,8 @@ impl Values {
         let head: Head = read_head(&database)?;
         ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
         ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
-        Ok(Self { database, head, folder: folder.into(), index: index_of(folder) })
+        let rivalled = feed.rival.map(|it| it.era);
+        Ok(Self { database, head, rivalled, folder: folder.into(), index: index_of(folder) })
     }
 
     /// Whether a [snapshot](Self::snapshot) keeps the log from being reused, and that has grown long.
@@ -182,14 +190,15 @@ impl Values {
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
     pub fn unfolded(
-        &self,
+        &mut self,
         feed: &impl Blocks,
         most: usize,
     ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
         let (mut rows, mut bytes, mut next) =
             (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
-        let end = feed.head()?.blocks.end;
-        while next < end && bytes < most {
+        let feed::Head { blocks, rival, .. } = feed.head()?;
+        self.rivalled = rival.map(|it| it.era);
+        while next < blocks.end && bytes < most {
             let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
             let (block, _) = feed.block(next)?.with_context(lacking)?;
             for page in &block.pages {
@@ -198,13 +207,18 @@ impl Values {
                     match rows.get_mut(group.key) {
                         Some(row) => {
                             bytes -= row.room();
+                            let is_earlier = |era: &Stamp| !row.stamp.has_reached(*era);
+                            if let Some(era) = self.rivalled.filter(is_earlier) {
+                                let next = Row { stamp, time: page.time, value: None, own: None };
+                                *row = next.after(Some(row.clone()), Some(era));
+                            }
                             (row.stamp, row.time) = (stamp, page.time);
                             row.value = group.left.map(|held| Value::over(row.value.take(), held));
                             bytes += row.room();
                         }
                         None => {
                             let value = group.left.map(|held| Value::over(None, held));
-                            let row = Row { stamp, time: page.time, value };
+                            let row = Row { stamp, time: page.time, value, own: None };
                             bytes += group.key.len() + row.room();
                             rows.insert(group.key.into(), row);
                         }
@@ -218,8 +232,9 @@ impl Values {
 
     /// Folds in all blocks that there are now.
     pub fn fold(&mut self, feed: &impl Blocks) -> Result<()> {
-        let end = feed.head()?.blocks.end;
-        while self.head.folded < end {
+        let feed::Head { blocks, rival, .. } = feed.head()?;
+        self.rivalled = rival.map(|it| it.era);
+        while self.head.folded < blocks.end {
             let rows;
             (rows, self.head.folded) = self.unfolded(feed, FOLD_BYTES)?;
             self.edit(rows, |_, row| Some(row))?;
@@ -240,8 +255,27 @@ impl Values {
         self.edit(found, |old, value| match old.filter(|old| old.stamp.has_reached(since)) {
             Some(old) if old.stamp.has_reached(stamp) => Some(old),
             Some(old) => Some(Row { stamp, ..old }),
-            None => Some(Row { stamp, time, value: Some(value) }),
+            None => Some(Row { stamp, time, value: Some(value), own: None }),
         })
+    }
+
+    /// Forgets the keys that have been deleted for longer than the retention, and checks all rows. A scan that is
+    /// under way may have found a key before its delete, so those `since` its gap stay.
+    pub fn purge(
+        &mut self,
+        retention: Retention,
+        now: UnixMillis,
+        since: Option<Stamp>,
+    ) -> Result<()> {
+        let mut old = Vec::new();
+        self.each(|key, row| {
+            let is_old = row.value.is_none() && retention.is_over(row.time, now);
+            let is_needed = since.is_some_and(|it| row.stamp.has_reached(it))
+                || row.keeps_a_value(self.rivalled);
+            old.extend((is_old && !is_needed).then(|| (key.to_vec(), ())));
+            Ok(())
+        })?;
+        self.edit(old, |_, ()| None)
     }
 
     /// Replaces or removes the rows of some keys, and stores the head, in one step.
@@ -259,8 +293,9 @@ impl Values {
             let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
             for (key, given) in keys {
                 let old: Option<Vec<u8>> = select.query_row([&key], |row| row.get(0)).optional()?;
-                let new = change(old.as_ref().map(|old| unseal(&key, old)).transpose()?, given);
-                let new = new.map(|row| seal(&key, &row));
+                let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
+                let before = self.rivalled.and_then(|_| row.clone());
+                let new = change(row, given).map(|it| seal(&key, &it.after(before, self.rivalled)));
                 let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
                 self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
                 new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;

@@ -4,7 +4,9 @@ use hotshard_map::Map;
 
 use super::*;
 use crate::Readiness;
+use crate::rival::Rival;
 use crate::standing::Standing;
+use crate::values::Row;
 
 /// The number of the key's ids, and whether it may lack some.
 fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
@@ -69,6 +71,50 @@ fn a_key_that_a_scan_did_not_find_may_have_been_charged_in_the_gap() {
     folder.add(spend(50, b"b", None), ALL);
     folder.add(spend(100, b"a", None), ALL);
     assert_eq!(lacking(), [false; 3]);
+}
+
+#[test]
+fn a_delete_outlasts_the_retention_while_a_scan_may_have_found_its_key() {
+    let mut folder = Folder::new();
+    let deleted = Row { stamp: stamp(7), time: UnixMillis(0), value: None, own: None };
+    folder.values.edit([(b"a".to_vec(), deleted)], |_, row| Some(row)).unwrap();
+    let (none, now) = (Retention { age: Duration::ZERO, bytes: 0 }, UnixMillis(9));
+    folder.values.purge(none, now, Some(stamp(6))).unwrap();
+    folder.values.merge(found(b"a"), stamp(6), (stamp(6), now)).unwrap();
+    assert_eq!(saved(folder.dir.path(), present(8, 0)).unwrap(), expected([("a", Some(""), 0)]));
+    folder.values.purge(none, now, None).unwrap();
+    assert!(folder.values.is_empty());
+}
+
+#[test]
+fn own_values_outlast_a_rivals_restore_however_they_are_folded() {
+    for folds in 0..8 {
+        let mut folder = Folder::new();
+        // Only a scan has found this one, and the rival lacks it.
+        folder.values.merge(found(b"scanned"), stamp(0), (stamp(0), UnixMillis(0))).unwrap();
+        folder.writer.head.rival = Some(Rival { era: stamp(5), is_sure: true, scanned: stamp(0) });
+        let changes = [(1, b"a", 8), (6, b"a", 90), (7, b"a", 89), (8, b"b", 90)];
+        for (nth, (second, key, left)) in changes.into_iter().enumerate() {
+            folder.add(spend(second, key, Some(left)), ALL);
+            (folds >> nth & 1 == 1).then(|| folder.fold());
+        }
+        let need = Need { since: stamp(0), from: stamp(5), is_restored: true };
+        if folds & 4 > 0 {
+            need.meet(present(CLUSTER, 5), &selection(), &mut folder.values).unwrap();
+        }
+        let none = Retention { age: Duration::ZERO, bytes: 0 };
+        folder.values.purge(none, UnixMillis(u64::MAX), None).unwrap();
+
+        let (mut saved, mut all) = (Saved::open(folder.dir.path()).unwrap(), BTreeMap::new());
+        saved.go_back_before(present(CLUSTER, 5), true).unwrap();
+        let note = |key: &[u8], last| {
+            let Last::Earlier(value) = last else { panic!("{last:?}") };
+            all.insert(key.to_vec(), value.map(|it| it.bytes));
+        };
+        saved.each_value(present(CLUSTER, 5), note).unwrap();
+        let values = Vec::from_iter(all.into_values());
+        assert_eq!(values, [Some(b"8".to_vec()), None, Some(b"2".to_vec())], "{folds:b}");
+    }
 }
 
 #[test]

@@ -120,6 +120,13 @@ impl Checks<'_> {
         }
     }
 
+    /// A scan has since made a stale ledger current, but only with another one's values.
+    pub fn expect_own_values(&self) -> Result<()> {
+        let was_stale = Saved::open(&self.args.data)?.was_stale_before_rival(self.present);
+        ensure!(self.args.stale || !was_stale, complaint(Readiness::Stale));
+        Ok(())
+    }
+
     /// Counts the lost keys whose last changes the ledger may lack.
     pub fn count_doubtful(&self, guarded: MapVersion) -> Result<u64> {
         // Until then the map may list a steward that has died.

@@ -115,6 +115,9 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
         && restores
             .runs_of_any(&keys)
             .any(|it| it.folder != saved.identity || it.overrules && !it.has_ended);
+    if overrules {
+        checks.expect_own_values()?;
+    }
     let run = Run {
         id,
         keys,
@@ -150,7 +153,7 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let overrules = restores.run(run).context(OVERTAKEN)?.overrules;
     let (mut saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
     if overrules {
-        saved.go_back_before(present)?;
+        saved.go_back_before(present, !args.stale)?;
     }
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =

@@ -324,6 +324,31 @@ fn a_better_ledger_that_has_followed_anothers_restore_can_still_replace_it() {
 }
 
 #[test]
+fn a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_found() {
+    let mut local = Local::with(|spec| spec.ledger = vec!["key:".into()]);
+    write(&local, &["MSET key:0 1000 key:1 1000"]);
+    tail(&local, "ledger-0", 2);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&local, &["DECRBY key:0 900", "DEL key:1", "SET key:2 7"]);
+    let _good = super::scanned(&local, "--data good");
+    lose_all(&mut local);
+    let _empty = Running::start(&mut local.command("ledger --data empty --prefix key:"));
+    eventually("the ledger has a folder", || local.path("empty/synced").exists());
+    tail(&local, "empty", 1);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    let keys = || ask::<[Option<i64>; 3]>(&mut local.redis(0), "MGET key:0 key:1 key:2");
+    assert_eq!(keys(), [Some(1000), Some(1000), None]);
+    write(&local, &["SET key:2 8"]);
+    eventually("the better ledger has followed", || {
+        let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
+        text.matches(r#""op":"set""#).count() == 3
+    });
+    fails(&mut local.command("restore empty --replace"), "may be out of date");
+    succeeds(&mut local.command("restore good --replace"));
+    assert_eq!(keys(), [Some(100), None, Some(7)]);
+}
+
+#[test]
 fn what_is_written_after_a_lost_page_is_still_in_the_feed() {
     let mut local = with_ledger();
     write(&local, &["SET budget:0 9"]);

@@ -90,7 +90,10 @@ impl State {
         }
         let version = self.barrier();
         match step {
-            RestoreStep::Begin(run, _) => {
+            RestoreStep::Begin(mut run, _) => {
+                // What an earlier run lacked, this one may not know of.
+                let same = self.map.feed.restores.runs.iter().find(|it| it.keys == run.keys);
+                run.lacked_ids = same.and_then(|it| it.lacked_ids);
                 if self.map.feed.restores.guard_of_any(&run.keys) < Some(run.guard) {
                     // A run guards its own keys. Other parts wait too if their past may lie elsewhere.
                     let (feed, mut foreign) = (&self.map.feed, run.keys.prefixes.clone());
@@ -113,9 +116,9 @@ impl State {
                 let lacked_ids = lacks_ids.then_some(self.map.ageing.uptime);
                 self.edit_restores(|it| {
                     let mut ended = Vec::from_iter(it.runs.extract_if(.., |run| run.id == id));
-                    ended
-                        .iter_mut()
-                        .for_each(|run| (run.has_ended, run.lacked_ids) = (true, lacked_ids));
+                    ended.iter_mut().for_each(|run| {
+                        (run.has_ended, run.lacked_ids) = (true, lacked_ids.or(run.lacked_ids))
+                    });
                     it.runs.extend(ended);
                     if it.runs.iter().all(|run| run.has_ended) {
                         let ended = it.ended();
