@@ -84,6 +84,11 @@ impl Map {
             && (tables.suffice() || self.settings.pool_format < FIRST_WITH_CHECKS)
     }
 
+    /// Whether these tables come from an earlier release, and wait for a server or an operator.
+    pub fn refuses(&self, tables: &Tables) -> bool {
+        (tables.is_former() || tables.is_doubted) && !(self.can_load(tables) || tables.are_lost())
+    }
+
     /// The giver from which the shard's steward is to load its index, if it has to.
     pub fn supplier(&self, shard: ShardId) -> Option<Incarnation> {
         let (Bequest { giver, kind }, tables) =

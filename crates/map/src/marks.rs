@@ -75,6 +75,17 @@ impl Map {
         recoverer.filter(|_| stands_in).unwrap_or(steward)
     }
 
+    /// Whether this node's log has no footers, and its recovery has yet to read it.
+    pub fn awaits_footerless_log(&self, evicted: Incarnation) -> bool {
+        self.recoveries.get(&evicted).is_some_and(|row| row.tail.is_none())
+            && self.is_marked(Mark::Footerless(evicted))
+    }
+
+    /// Whether it may be that nobody can tell which records the shard has.
+    pub fn hides_records(&self, shard: &Shard) -> bool {
+        self.refuses(&shard.tables) || self.awaits_footerless_log(shard.placement.steward)
+    }
+
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {
         let from = self.marks.range(Mark::LostSlots(ShardId(0))..);
         from.map_while(|mark| if let Mark::LostSlots(id) = *mark { Some(id) } else { None })

@@ -279,6 +279,7 @@ impl Cleaner {
         self.wants_survey |= are_old
             && (self.doubts_room_after_loss(view) || self.may_be_crowded(view))
             || self.doubts_crowding(view)
+            || findings.is_some_and(|found| found.has_needless_guess(view.map))
             || calm && self.balance.needs_survey(findings, view);
     }
 

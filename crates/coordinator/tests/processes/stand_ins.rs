@@ -143,8 +143,10 @@ impl Life {
         let count = Survey::RATE as f64 * STEP.as_secs_f64() / self.node.map.members.len() as f64;
         let live = Vec::from_iter(left.take(count as usize).map(|id| (SegmentId(id), 0)));
         let Some(me) = self.node.id.filter(|_| !live.is_empty()) else { return };
-        let part =
-            ToCoordinator::Survey(me, Survey { round: *round, shards: Vec::new(), live, grown: 0 });
+        let part = ToCoordinator::Survey(
+            me,
+            Survey { round: *round, shards: Vec::new(), live, grown: 0, is_guess: false },
+        );
         self.links.iter_mut().for_each(|link| _ = link.take_if(|link| link.send(&part).is_err()));
     }
 

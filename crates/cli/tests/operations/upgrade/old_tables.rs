@@ -401,14 +401,7 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
     });
     let report = local.json("accept-loss --unchecked-logs keep");
     assert!(report["were_lost"].as_u64() > Some(0) && report["disputed"] == 0, "{report}");
-    // A known issue: this pool can stay crowded, and its tables are then not converted.
-    eventually("the tables are believed", || !problems(&local).contains("only one table"));
-    let keys = Vec::from_iter(stored.strings.keys().take(200));
-    for node in 0..NODES {
-        eventually("the node reads them", || {
-            local.redis(node).mget::<_, Vec<Option<Vec<u8>>>>(&keys).is_ok()
-        });
-    }
+    local.wait_serving();
     stored.assert_keys(&local);
 }
 

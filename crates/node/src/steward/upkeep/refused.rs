@@ -9,7 +9,7 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Mark, Proposal};
+use hotshard_map::Proposal;
 
 use super::survey::Surveyor;
 use crate::context::Context;
@@ -25,9 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 impl ShardState {
     /// Whether its index can be had neither from memory nor from the tables that are left.
     pub fn is_refused(&self, ctx: &Context) -> bool {
-        let tables = &ctx.shard(self.id).tables;
-        (tables.is_former() || tables.is_doubted)
-            && !(ctx.map.can_load(tables) || tables.are_lost() || self.has_custody(ctx))
+        ctx.map.refuses(&ctx.shard(self.id).tables) && !self.has_custody(ctx)
     }
 }
 
@@ -71,10 +69,8 @@ impl Refused {
     fn follow(&mut self, ctx: &Context, shards: &Shards, log: &Log) {
         let own = shards.all().filter(|it| it.is_refused(ctx) && it.needed() <= log.committed);
         let own = own.map(|it| (it.id, (it.epoch, it.needed())));
-        let waiting = ctx.map.recoveries.iter().filter(|&(&evicted, row)| {
-            row.tail.is_none() && ctx.map.is_marked(Mark::Footerless(evicted))
-        });
-        let orphans = waiting.flat_map(|(&evicted, _)| {
+        let waiting = ctx.map.recoveries.keys().filter(|&&it| ctx.map.awaits_footerless_log(it));
+        let orphans = waiting.flat_map(|&evicted| {
             let left = ctx.map.all_shards().filter(move |(_, it)| it.placement.steward == evicted);
             left.map(|(id, row)| (id, (row.epoch, BatchNumber(0))))
         });
@@ -112,6 +108,7 @@ impl Refused {
             self.guess.add(Item { segment, offset: 0, size: 8, of }, bytes);
         }
         let share = self.guess.live_bytes() / ctx.map.shards.len() as u64;
+        self.surveyor.guesses = true;
         self.surveyor.begin(self.surveyed.iter().map(|&id| (id, share)).collect());
         self.surveyor.poll(ctx, &mut self.guess, round);
     }

@@ -286,11 +286,18 @@ impl Walk {
                 *live.entry(id).or_insert(0) += world.records.bytes();
             }
         }
+        let is_guess = shards.iter().any(|id| map.hides_records(&map.shards[id.index()]));
+        if is_guess {
+            live = map.all_segments().map(|(id, _)| (id, map.settings.segment_bytes)).collect();
+            let all: u64 = live.values().copied().map(u64::from).sum();
+            sums.values_mut().for_each(|sum| *sum = all / map.shards.len() as u64);
+        }
         let survey = Survey {
             round,
             shards: sums.into_iter().collect(),
             live: live.into_iter().collect(),
             grown: 0,
+            is_guess,
         };
         Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey: Some(survey) }
     }
