@@ -91,6 +91,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     status.rack_advice = crate::racks::advice(&status, view, leader);
     status.survives_rack_loss = status.rack_advice.is_empty();
     status.warnings = warnings(&status);
+    if leader.is_some_and(|leader| leader.cleaner.conversions_lack_room(view)) {
+        let advice = "the upgraded tables would crowd the pool; add a memory server or delete keys";
+        status.warnings.push(advice.to_owned());
+    }
     status.warnings.extend(late_parts(&status, view));
     let away = map.feed.ledgers.values().filter(|ledger| !state.may_propose(ledger.node));
     let kept = away.map(|it| (&it.prefixes, "the pool keeps its changes only while it has room"));

@@ -272,7 +272,7 @@ impl World {
         self.leaders_status().evictions + begun
     }
 
-    fn leaders_status(&self) -> hotshard_control::Status {
+    pub(crate) fn leaders_status(&self) -> hotshard_control::Status {
         let leader = self.raft.leader.expect("a majority of the coordinators is in touch");
         let control = &self.coordinators[leader].as_ref().expect("the leader runs").control;
         control.status(self.clock(Host::Coordinator(leader)))

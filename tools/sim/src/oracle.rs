@@ -136,6 +136,14 @@ impl World {
         }
     }
 
+    /// Whether the leader says so, of a pool that the load has once taken to its limit.
+    fn conversions_would_crowd(&self) -> bool {
+        self.workload.load.overfull
+            && self.faults.excuses.was_crowded()
+            && self.raft.leader.is_some_and(|leader| self.coordinators[leader].is_some())
+            && self.leaders_status().warnings.iter().any(|it| it.contains("would crowd the pool"))
+    }
+
     /// What keeps the cluster from being whole, if anything does.
     pub(crate) fn unhealed(&self) -> Option<String> {
         let map = self.map();
@@ -173,9 +181,8 @@ impl World {
             !map.is_written(id)
                 || row.tables.is_former()
                     && map.globals.space == Space::Ample
-                    // Such a pool can stay so near its limit that a conversion would crowd it again.
-                    && !(self.workload.load.overfull && self.faults.excuses.was_crowded())
                     && self.faults.pool_format == hotshard_format::POOL_FORMAT
+                    && !self.conversions_would_crowd()
         }) && !self.faults.excuses.data_lost
         {
             Some("a table lacks its checks or its unused slots".into())

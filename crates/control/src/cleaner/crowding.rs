@@ -8,7 +8,7 @@ use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
 use hotshard_map::{LEAST_SPARES, Map, Proposal, Space};
 
-use super::{Cleaner, DENSE};
+use super::{Cleaner, DENSE, STALE};
 use crate::command::Step;
 use crate::leader::View;
 use crate::pool::Supply;
@@ -166,7 +166,12 @@ impl Cleaner {
         let pending: u64 = self.afforded.values().map(|(_, bytes)| bytes).sum();
         // The old tables keep their room for a while, and room is counted in whole segments.
         let blocks = (pending + bytes).div_ceil(settings.segment_bytes.into());
-        let fits = limit(view).is_some_and(|limit| taken + (blocks as f64) < limit * RELIEF);
+        // New keys keep a little room, unless that is all that the upgrade lacks.
+        let fits = limit(view).is_some_and(|limit| taken + (blocks as f64) < limit * RELIEF)
+            || self.limit_once_converted(bytes, view).is_some_and(|limit| taken < limit);
+        if is_known {
+            self.unfit = (!fits).then_some(view.awake);
+        }
         // Garbage and the gaps between old tables are not free yet, and each steward needs its next segment.
         let (supply, needs) = (view.state.supply(), blocks + view.state.crew.stewards);
         let is_free = supply.free > supply.reserve + needs;
@@ -183,6 +188,22 @@ impl Cleaner {
             epoch,
             buckets: tables.buckets,
         })
+    }
+
+    /// The limit, if every former table that has no draft got one of this size.
+    fn limit_once_converted(&mut self, bytes: u64, view: View) -> Option<f64> {
+        let (map, state) = (view.map, &view.state);
+        if self.unconverted.0 != map.version {
+            let left =
+                map.shards.iter().filter(|row| row.tables.is_former() && row.draft.is_none());
+            self.unconverted = (map.version, left.count() as u64);
+        }
+        limit_of(state.pool.room_beside_drafts(self.unconverted.1 * bytes, map, state.crew), map)
+    }
+
+    /// Whether former tables stay as they are, because new ones would crowd the pool.
+    pub fn conversions_lack_room(&self, view: View) -> bool {
+        self.unfit.is_some_and(|at| view.awake - at < STALE)
     }
 
     /// Ids, more nodes or fewer servers can take a crowded pool past its limit. Stewards are then told.

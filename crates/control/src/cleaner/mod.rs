@@ -114,6 +114,10 @@ pub(crate) struct Cleaner {
     afforded: BTreeMap<ShardId, (Awake, u64)>,
     /// When a conversion was last left out for lack of free segments, and how many it needs above the reserve.
     unafforded: Option<(Awake, u64)>,
+    /// When the last conversion was left out, if that was because it would crowd the pool.
+    unfit: Option<Awake>,
+    /// How many former tables have no draft in this version of the map.
+    unconverted: (MapVersion, u64),
     /// The count of twins begun, while repair waits for room. It is kept once that has taken too long.
     repair_waits: Option<Aged<u64>>,
 }
@@ -138,6 +142,8 @@ impl Cleaner {
             damaged: BTreeMap::new(),
             afforded: BTreeMap::new(),
             unafforded: None,
+            unfit: None,
+            unconverted: Default::default(),
             repair_waits: None,
         }
     }

@@ -80,6 +80,15 @@ fn reserves(capacity: u64, members: u64) -> (u64, u64) {
     (deep, deep + working)
 }
 
+/// What these regions leave for records beside so many blocks of tables, the reserve and the stewards' open segments.
+fn room_beside(tables: u64, regions: &[(Domain, u64)], map: &Map, crew: Crew) -> i64 {
+    let block = u64::from(map.settings.segment_bytes).max(1);
+    let all = pairs(regions.iter().map(|(domain, size)| (domain, size / block)));
+    let room = all as i64 - (tables + reserves(all.saturating_sub(tables), crew.members).1) as i64;
+    // In a pool with hardly more, stewards do with fewer, and the records lie in those.
+    room - (LEAST_SPARES as i64 * crew.stewards as i64).min(room.max(0) * 2 / 3)
+}
+
 impl Pool {
     /// The segments for records that the other usable servers would have, beside the gaps that are too
     /// short for a table and what repair keeps free. It is negative if not even the tables would fit.
@@ -144,15 +153,24 @@ impl Pool {
 
     /// The room that one replica of every table takes, in segments.
     fn table_blocks(&self, map: &Map) -> u64 {
+        self.table_blocks_with(0, map)
+    }
+
+    fn table_blocks_with(&self, more: u64, map: &Map) -> u64 {
         let bytes: u64 = self.arenas.values().map(|arena| arena.table_bytes).sum();
-        bytes.div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
+        (bytes + 2 * more).div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
     }
 
     /// The segments for records that all servers have, unless they are draining. One that is down will be
     /// back, or be replaced.
     pub fn room_with_all(&self, map: &Map, crew: Crew) -> i64 {
+        self.room_beside_drafts(0, map, crew)
+    }
+
+    /// The same, with further tables of so many bytes for each replica.
+    pub fn room_beside_drafts(&self, bytes: u64, map: &Map, crew: Crew) -> i64 {
         let staying = map.servers.iter().filter(|(_, row)| !row.draining).map(|(id, _)| *id);
-        self.room_on(&regions(map, staying), map, crew)
+        room_beside(self.table_blocks_with(bytes, map), &regions(map, staying), map, crew)
     }
 
     /// The segments for records that the usable servers would have in these domains.
@@ -161,15 +179,8 @@ impl Pool {
         self.room_on(&regions, map, crew)
     }
 
-    /// What these regions leave for records beside the tables, the reserve and the stewards' open segments.
     fn room_on(&self, regions: &[(Domain, u64)], map: &Map, crew: Crew) -> i64 {
-        let block = u64::from(map.settings.segment_bytes).max(1);
-        let all = pairs(regions.iter().map(|(domain, size)| (domain, size / block)));
-        let tables = self.table_blocks(map);
-        let room =
-            all as i64 - (tables + reserves(all.saturating_sub(tables), crew.members).1) as i64;
-        // In a pool with hardly more, stewards do with fewer, and the records lie in those.
-        room - (LEAST_SPARES as i64 * crew.stewards as i64).min(room.max(0) * 2 / 3)
+        room_beside(self.table_blocks(map), regions, map, crew)
     }
 
     /// The usable server whose loss would take the most room.

@@ -17,3 +17,4 @@ mod repair;
 mod room;
 mod shrinking;
 mod stranded;
+mod upgrades;

@@ -153,7 +153,7 @@ pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
     let put_ballast = |nth: &usize| local.redis(0).set::<_, _, ()>(nth, vec![1; 100_000]);
     (0..).find(|nth| put_ballast(nth).is_err_and(|error| error.code() == Some("OOM")));
     // This frees about half of what the tables would grow by.
-    eventually("some is deleted", || local.redis(0).del::<_, ()>(Vec::from_iter(0..150)).is_ok());
+    eventually("some is deleted", || local.redis(0).del::<_, ()>(Vec::from_iter(0..90)).is_ok());
     eventually("there is room", || local.cluster.status().unwrap()["space"] == "Ample");
     begin_upgrade(&mut local);
     eventually("the new nodes serve", || {
@@ -163,7 +163,10 @@ pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
             .is_ok_and(|it| it["evictions"] == NODES && it["shards_recovering"] == 0)
     });
     put_all(&local, 2);
-    assert!(problems(&local).contains("still being upgraded"));
+    eventually("the other tables wait for room", || {
+        assert!(problems(&local).contains("still being upgraded"));
+        local.json("status")["warnings"].to_string().contains("would crowd the pool")
+    });
     let status = local.json("status");
     assert_eq!(
         status["space"],

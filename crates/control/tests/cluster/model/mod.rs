@@ -311,7 +311,9 @@ impl Cluster {
                 }
             }
             Output::Propose(_) | Output::Gossip(_) if self.cut_off == Some(from) => {}
-            Output::Propose(command) => self.uncommitted.push_back(command.with_pool_format(self.pool_format)),
+            Output::Propose(command) => {
+                self.uncommitted.push_back(command.with_pool_format(self.pool_format))
+            }
             Output::Gossip(gossip) => {
                 for (id, other) in self.coordinators.iter_mut().enumerate() {
                     let is_apart = [from, id].iter().all(|it| self.apart.contains(it));

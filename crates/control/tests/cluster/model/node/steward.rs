@@ -326,10 +326,13 @@ impl Walk {
     }
 }
 
-/// The next step in rebuilding a shard's tables, if they are short of a replica.
+/// The next step in rebuilding a shard's tables, if they are short of a replica or of a former format.
 fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
     let row = &map.shards[shard.index()];
     let (epoch, placement) = (row.epoch, row.placement);
+    let converts = row.tables.is_former()
+        && map.settings.pool_format == hotshard_format::POOL_FORMAT
+        && map.globals.space == Space::Ample;
     match &row.draft {
         Some(draft)
             if !draft
@@ -341,6 +344,8 @@ fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
             None
         }
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
+        None if map.refuses(&row.tables) => None,
+        None if converts => Some(Proposal::Draft { shard, epoch, buckets: 3 * row.tables.buckets }),
         None if map.is_whole(&row.tables.replicas) || map.stranded(shard).is_some() => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
     }
