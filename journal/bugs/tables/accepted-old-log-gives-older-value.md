@@ -31,14 +31,11 @@ All are in `crates/cli/tests/operations/upgrade/old_tables.rs`.
 
 - `a_last_table_that_leads_to_older_records_is_not_believed` and `a_doubled_slot_in_a_last_table_undoes_no_later_delete` show the damage. The second was expected to fail before.
 - `one_replica_of_a_log_without_footers_is_not_believed` allowed the 1000, and no longer does.
-- `the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived` guards against false alarms, after growth, cleaning and recoveries.
+- `a_wiped_log_that_is_kept_costs_at_most_its_last_write` accepts the same damage with `keep`.
+- `the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived` guards against false alarms, after growth, cleaning and recoveries. It also showed [another bug](../space/guess-outlives-its-reason.md).
 
 ## The cost
 
 Such an acceptance reads both replicas of every segment. One bad cell makes a shard's keys absent until the file is loaded, and costs their ids. So does a write that was logged and that its recovery left out.
 
 A stray cell still passes if its key was deleted, the delete has been cleaned away or names a position in outgrown tables, and its record is still there. With `keep`, a wiped end of a log still undoes its writes.
-
-## An untraced wait
-
-The test of a pool that has lived first waited for a healthy cluster. In 3 runs of 12 the pool was still `Crowded` after 60 s, so the tables were not converted. The cause is not known. The test now waits only until the tables are believed, and then checks every key.

@@ -62,7 +62,8 @@ suite!(
     @former from_0_1,
     V0_1,
     old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
-    old_tables::one_replica_of_a_log_without_footers_is_not_believed
+    old_tables::one_replica_of_a_log_without_footers_is_not_believed,
+    old_tables::a_wiped_log_that_is_kept_costs_at_most_its_last_write
 );
 suite!(
     @former from_0_2,
@@ -71,7 +72,8 @@ suite!(
     scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
     old_tables::a_flipped_bit_that_leads_to_an_older_record_costs_no_key,
     old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
-    old_tables::one_replica_of_a_log_without_footers_is_not_believed
+    old_tables::one_replica_of_a_log_without_footers_is_not_believed,
+    old_tables::a_wiped_log_that_is_kept_costs_at_most_its_last_write
 );
 suite!(
     @former from_0_3,

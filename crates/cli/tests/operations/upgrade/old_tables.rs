@@ -95,15 +95,22 @@ fn with_a_wiped_spend(release: Release, segments: usize) -> Option<(Local, usize
 
 /// Without a footer, zeros over the end of a log look like its end.
 pub fn one_replica_of_a_log_without_footers_is_not_believed(release: Release) {
-    assert_eq!(budget_after_a_wiped_spend(release, true), Some(900));
-    assert_eq!(budget_after_a_wiped_spend(release, false), None);
+    assert_eq!(budget_after_a_wiped_spend(release, None), Some(900));
+    assert_eq!(budget_after_a_wiped_spend(release, Some("give-up")), None);
 }
 
-/// Unless the server with the good replica `returns`, its loss is accepted. The key must be refused until then.
-fn budget_after_a_wiped_spend(release: Release, returns: bool) -> Option<u32> {
+/// The operator has agreed that the last writes may be undone, and to nothing more.
+pub fn a_wiped_log_that_is_kept_costs_at_most_its_last_write(release: Release) {
+    let budget = budget_after_a_wiped_spend(release, Some("keep"));
+    assert!(matches!(budget, Some(900 | 1000)), "the budget is {budget:?}");
+}
+
+/// The server with the good replica returns, or its loss is accepted with this `choice`. The key must be refused
+/// until then.
+fn budget_after_a_wiped_spend(release: Release, choice: Option<&str>) -> Option<u32> {
     let mut tries = (1..8).filter_map(|segments| with_a_wiped_spend(release, segments));
     let (mut local, away) = tries.next().expect("the log always lay beside the tables");
-    match returns {
+    match choice.is_none() {
         true => local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap(),
         false => local.cluster.restart(Role::MemoryServer, away).unwrap(),
     }
@@ -117,19 +124,31 @@ fn budget_after_a_wiped_spend(release: Release, returns: bool) -> Option<u32> {
     while start.elapsed() < Duration::from_secs(4) {
         read().unwrap_err();
     }
-    if returns {
+    let Some(choice) = choice else {
         local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
-    } else {
-        assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
-        // The pool's bytes are just those of one in which the spend was never made.
-        fails(&mut local.command("accept-loss"), "--unchecked-logs");
-        read().unwrap_err();
-        let report = local.json("accept-loss --unchecked-logs give-up");
-        let saved = std::fs::read_to_string(report["disputed_file"].as_str().unwrap()).unwrap();
-        assert!(report["were_lost"] == 1 && saved.contains("budget"), "{report}");
-    }
+        local.wait_serving();
+        return read().unwrap();
+    };
+    assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
+    // The pool's bytes are just those of one in which the spend was never made.
+    fails(&mut local.command("accept-loss"), "--unchecked-logs");
+    read().unwrap_err();
+    let report = local.json(&format!("accept-loss --unchecked-logs {choice}"));
+    assert_eq!(report["were_lost"], 1, "{report}");
     local.wait_serving();
-    read().unwrap()
+    let budget = read().unwrap();
+    if choice == "keep" {
+        assert_eq!(report["disputed"], 0, "{report}");
+    } else {
+        let file = report["disputed_file"].as_str().unwrap();
+        assert!(std::fs::read_to_string(file).unwrap().contains("budget"), "{report}");
+        succeeds(local.command("load --if-absent").arg(file));
+        assert!(matches!(read(), Ok(Some(900 | 1000))), "the file lacks the budget's value");
+    }
+    for nth in 0..4 {
+        assert!(local.redis(0).get(nth) == Ok(vec![1u8; 1 << 20]), "an earlier put is gone");
+    }
+    budget
 }
 
 /// The values are so short that the converted tables would take more room than the pool has.

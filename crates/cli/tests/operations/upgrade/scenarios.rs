@@ -4,6 +4,7 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
+use hotshard_client::Error;
 use hotshard_cluster::{Role, Signal};
 use hotshard_format::former::FIRST_WITH_CHECKS;
 use redis::Commands;
@@ -355,9 +356,18 @@ pub fn a_refund_with_the_id_of_an_earlier_spend_is_refused(release: Release) {
     });
     upgrade(&mut local);
     eventually("each repeat gets its first reply", || all(&local, "HS.SPEND") == first);
-    for reply in all(&local, "HS.INCRBY") {
-        assert!(matches!(reply, redis::Value::ServerError(_)), "a refund answered {reply:?}");
-    }
+    let unclear = Error::IdUnclear.to_string();
+    eventually("each refund is refused for its id", || {
+        let refused = all(&local, "HS.INCRBY").into_iter().filter(|reply| match reply {
+            redis::Value::ServerError(error) if error.code() == "TRYAGAIN" => false,
+            redis::Value::ServerError(error) => {
+                assert_eq!((error.code(), error.details()), ("DATALOSS", Some(&*unclear)));
+                true
+            }
+            _ => panic!("a refund answered {reply:?}"),
+        });
+        refused.count() as u64 == SPENDS
+    });
     assert_eq!(local.redis(0).get("budget"), Ok(SPENDS));
     let refund = redis::cmd("HS.INCRBY").arg(("budget", 5, "refund")).query(&mut local.redis(0));
     assert_eq!(refund, Ok(SPENDS + 5));
