@@ -11,6 +11,7 @@ from connection import Connection
 
 # A pause of over this many seconds may close the connection.
 LONGEST = 1.15
+TRIES = 8
 
 
 def pause_under_load(node: rig.Process, seconds: float) -> tuple[bool, float]:
@@ -42,11 +43,14 @@ def pause_under_load(node: rig.Process, seconds: float) -> tuple[bool, float]:
 
 def case(control: bool) -> tuple[bool, str]:
     with rig.Cluster(nodes=1, bare=1, memory="128MiB") as c:
-        while True:
+        for _ in range(TRIES):
             is_closed, lasted = pause_under_load(c.nodes[1], 0.3 if control else 0.7)
+            outcome = f"after a pause of {lasted:.2f} s the connection is {'closed' if is_closed else 'open'}"
             # A busy machine can stretch the pause into a long one.
             if lasted <= LONGEST:
-                return is_closed, f"after a pause of {lasted:.2f} s the connection is {'closed' if is_closed else 'open'}"
+                return is_closed, outcome
+            print(f"too long to judge: {outcome}")
+    raise rig.Setup(f"each of {TRIES} pauses lasted over {LONGEST} s")
 
 
 rig.main(case)
