@@ -94,7 +94,7 @@ impl<B: Backend> EventLoop<B> {
         let (mut next_sweep, mut frozen) = (now, self.shared.backend.frozen());
         while self.listener.is_some() || !self.connections.is_empty() {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
-            let idle = !busy && self.shared.backend.arm();
+            let idle = !busy && !self.surplus.has_work() && self.shared.backend.arm();
             let due = self.shared.census.due(now).map_or(next_sweep, |due| due.min(next_sweep));
             let wait = if idle { due - now } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(wait)) {

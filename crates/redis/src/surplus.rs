@@ -10,7 +10,7 @@ use crate::listener::open_files;
 use crate::stream::Stream;
 
 const REASON: &[u8] = b"-ERR max number of clients reached\r\n";
-/// A handshake and a first command need fewer reads at a time.
+/// A client that has more for us than this many reads take ends the turn, and goes on in the next round.
 const MOST_READS: usize = 16;
 
 pub struct Surplus {
@@ -18,6 +18,8 @@ pub struct Surplus {
     most: usize,
     /// Whether any of their sockets has had an event.
     pub has_news: bool,
+    /// How many of the last clients have yet to be served in this round.
+    left: usize,
 }
 
 struct Unwanted {
@@ -30,7 +32,7 @@ impl Surplus {
     /// It keeps to a part of the process's files, beside the half that clients may have.
     pub fn new() -> Self {
         let most = (open_files() / 16).clamp(1, MAX_SURPLUS);
-        Self { clients: VecDeque::new(), most, has_news: false }
+        Self { clients: VecDeque::new(), most, has_news: false, left: 0 }
     }
 
     /// Takes a client, in place of the oldest if need be.
@@ -40,21 +42,36 @@ impl Surplus {
         }
         if stream.write(REASON).is_ok() {
             self.clients.push_back(Unwanted { stream, came: now, is_told: false });
+            self.left += usize::from(self.left > 0);
         }
     }
 
     pub fn serve(&mut self, now: Moment) {
         while self.clients.pop_front_if(|client| now - client.came > PATIENCE).is_some() {}
-        if std::mem::take(&mut self.has_news) {
-            self.clients.retain_mut(|client| {
-                client.go_on().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-            });
+        if self.left == 0 && std::mem::take(&mut self.has_news) {
+            self.left = self.clients.len();
         }
+        self.left = self.left.min(self.clients.len());
+        while self.left > 0 {
+            let at = self.clients.len() - self.left;
+            self.left -= 1;
+            match self.clients[at].go_on() {
+                Ok(()) => return self.has_news = true,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(_) => _ = self.clients.remove(at),
+            }
+        }
+    }
+
+    /// Whether another turn would do something, with no event to prompt it.
+    pub fn has_work(&self) -> bool {
+        self.has_news || self.left > 0
     }
 }
 
 impl Unwanted {
-    /// Gives `WouldBlock` until the client hangs up. Closing with bytes unread could lose it the reason.
+    /// Succeeds if there is more to read, and else gives `WouldBlock` until the client hangs up.
+    /// Closing before that would fail its sending, and it would never read the reason.
     fn go_on(&mut self) -> io::Result<()> {
         for _ in 0..MOST_READS {
             while self.stream.has_unsent() {
@@ -64,7 +81,7 @@ impl Unwanted {
                 self.stream.finish();
             }
             match self.stream.read(&mut [0; 4096]) {
-                Ok(0) => break,
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }

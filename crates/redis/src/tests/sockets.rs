@@ -106,6 +106,25 @@ fn a_full_tls_port_says_so_even_beside_clients_that_never_shake_hands() {
 }
 
 #[test]
+fn a_full_port_says_so_to_a_client_that_sends_a_long_pipeline_before_it_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let (tls, trust) = certificate(folder.path());
+    let pipeline = encode(&["SET", "key", &"v".repeat(MAX_VALUE)]).repeat(8);
+    let rig = Rig::with(|config| (config.tls, config.max_clients) = (Some(tls), 1)).unwrap();
+    let mut first = over_tls(&rig, &trust);
+    assert_eq!(first.ask("PING"), "+PONG");
+    assert_eq!(
+        over_tls(&rig, &trust).send(&pipeline).reply(),
+        "-ERR max number of clients reached"
+    );
+
+    let rig = Rig::with(|config| config.max_clients = 1).unwrap();
+    let mut first = rig.client();
+    assert_eq!(first.ask("PING"), "+PONG");
+    assert_eq!(rig.client().send(&pipeline).reply(), "-ERR max number of clients reached");
+}
+
+#[test]
 fn unusable_tls_files_are_named() {
     let folder = tempfile::tempdir().unwrap();
     let (tls, _) = certificate(folder.path());
