@@ -22,10 +22,17 @@ pub trait Backend {
     }
     /// All the time that this clock is known to have missed. It is read after the clock.
     fn frozen(&self) -> Duration;
+    /// All the time for which the host has been suspended. The clock counts that.
+    fn suspended(&self) -> Duration {
+        Duration::ZERO
+    }
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
 }
+
+#[expect(clippy::disallowed_types, reason = "a suspend is the time that this clock leaves out")]
+type Awake = std::time::Instant;
 
 /// A pipeline to the node in this process.
 pub struct Embedded {
@@ -33,6 +40,7 @@ pub struct Embedded {
     pipeline: Pipeline,
     driving: Driving,
     unflushed: usize,
+    began: (Moment, Awake),
 }
 
 impl Embedded {
@@ -42,6 +50,7 @@ impl Embedded {
             store,
             driving: Driving::new(std::thread::available_parallelism().map_or(2, usize::from)),
             unflushed: 0,
+            began: (hotshard_client::moment(), Awake::now()),
         }
     }
 }
@@ -83,6 +92,10 @@ impl Backend for Embedded {
 
     fn frozen(&self) -> Duration {
         self.store.frozen()
+    }
+
+    fn suspended(&self) -> Duration {
+        (hotshard_client::moment() - self.began.0).saturating_sub(self.began.1.elapsed())
     }
 
     fn wall(&self) -> UnixMillis {

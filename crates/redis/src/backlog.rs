@@ -4,6 +4,7 @@
 //! late. They need not all have arrived: once the socket is full, the rest waits at the client or in
 //! a proxy, and nothing marks its end but a silence.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_client::{Moment, REQUEST_LIMIT};
@@ -16,6 +17,15 @@ const FEW_BYTES: usize = 1 << 10;
 pub const QUIET: Duration = Duration::from_secs(1);
 /// After a pause of up to this, only a full socket needs that silence, and only for its writes.
 const SHORT_PAUSE: Duration = Duration::from_millis(1150);
+/// The longest that TCP waits before it sends lost bytes again.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(120);
+
+/// The time in which clients' kernels send again what was lost while this host was `halted`, if that is
+/// too old for a write. They double each wait, so the last is about as long as all before it.
+pub fn resending(earlier: &Range<Moment>, halted: Duration, now: Moment) -> Option<Range<Moment>> {
+    let before = if now < earlier.end { 2 * (earlier.end - earlier.start) } else { Duration::ZERO };
+    (halted > SHORT_PAUSE).then(|| now..now + (before + halted).min(LONGEST_BACKOFF) + QUIET)
+}
 
 /// What a socket had received as the node woke.
 #[derive(Clone, Copy)]
@@ -83,6 +93,20 @@ impl Backlog {
         } else {
             new
         }
+    }
+
+    /// The first bytes have come that may have been [sent again](resending). More can follow behind however
+    /// few, so it is as after a short pause with a full socket: reads go on, and writes need a silence.
+    pub fn resent(earlier: Option<Self>, now: Moment) -> Self {
+        earlier.filter(Self::holds_replies).unwrap_or(Self {
+            pause: SHORT_PAUSE,
+            woke: now,
+            unread: 0,
+            silence: QUIET,
+            was_full: true,
+            idle_since: None,
+            first_write: None,
+        })
     }
 
     /// How long a write that is taken now counts as having waited.
@@ -153,6 +177,18 @@ mod tests {
             backlog.review(true, now);
             (verdict != Verdict::Lasts).then_some((verdict, count))
         })
+    }
+
+    #[test]
+    fn lost_bytes_are_expected_for_as_long_again_as_a_long_halt_lasted() {
+        let now = hotshard_client::moment();
+        let length = |earlier: &Range<Moment>, seconds| {
+            let time = resending(earlier, Duration::from_secs(seconds), now)?;
+            Some((time.end - now).as_secs())
+        };
+        let lengths = [1, 4, 3600].map(|seconds| length(&Range::default(), seconds));
+        assert_eq!(lengths, [None, Some(5), Some(121)]);
+        assert_eq!(length(&(now..now + Duration::from_secs(5)), 4), Some(15));
     }
 
     #[test]

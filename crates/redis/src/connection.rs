@@ -1,6 +1,7 @@
 //! One client: reads its commands, starts their jobs, sends its replies, and decides when it ends.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -165,6 +166,13 @@ impl Connection {
         if !self.is_idle() || drained > 0 {
             let had_room = !was_frozen && drained == 0 && self.stream.has_had_room();
             self.waiting.woke(pause, Received { bytes: unread + drained, had_room }, now);
+        }
+    }
+
+    /// What its client sent while the host was halted may be lost, and come again in this time.
+    pub fn expect_resending(&mut self, time: &Range<Moment>) {
+        if !matches!(self.stream, Stream::Unix(_)) {
+            self.waiting.expect_resending(time.clone());
         }
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use hotshard_client::{Done, Moment};
 use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
-use crate::backlog::QUIET;
+use crate::backlog::{QUIET, resending};
 use crate::commands::Client;
 use crate::connection::{Connection, Shared};
 use crate::limits::{MAX_BUFFERED, MAX_HELD, SWEEP};
@@ -56,6 +57,10 @@ pub struct EventLoop<B> {
     /// How long the clients that are not yet accepted may have waited for a node that stood still.
     paused: Duration,
     was_frozen: bool,
+    /// For how long the host had been suspended in all, as of the last pause.
+    suspended: Duration,
+    /// When the bytes that were lost in the host's last freeze or suspend may come again.
+    resending: Range<Moment>,
     connections: HashMap<u32, Connection>,
     surplus: Surplus,
     last_id: u32,
@@ -77,6 +82,8 @@ impl<B: Backend> EventLoop<B> {
             accepting: false,
             paused: Duration::ZERO,
             was_frozen: false,
+            suspended: Duration::ZERO,
+            resending: Range::default(),
             connections: HashMap::default(),
             surplus: Surplus::new(),
             last_id: 0,
@@ -105,7 +112,7 @@ impl<B: Backend> EventLoop<B> {
             let was_frozen = std::mem::replace(&mut frozen, self.shared.backend.frozen());
             let pause = now - last_turn + (frozen - was_frozen);
             if pause > PAUSE {
-                self.wake_from(pause, frozen > was_frozen, last_turn, now);
+                self.wake_from(pause, frozen - was_frozen, last_turn, now);
             }
             if self.listener.is_some() && self.mailbox.stop.load(Ordering::Relaxed) {
                 self.wind_up();
@@ -136,7 +143,14 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn wake_from(&mut self, pause: Duration, was_frozen: bool, last_turn: Moment, now: Moment) {
+    fn wake_from(&mut self, pause: Duration, frozen: Duration, last_turn: Moment, now: Moment) {
+        let was_frozen = !frozen.is_zero();
+        let earlier = std::mem::replace(&mut self.suspended, self.shared.backend.suspended());
+        let halted = frozen + self.suspended.saturating_sub(earlier);
+        if let Some(time) = resending(&self.resending, halted, now) {
+            self.connections.values_mut().for_each(|one| one.expect_resending(&time));
+            self.resending = time;
+        }
         // What was read longer ago has been followed by the silence that ends a backlog.
         let since = if was_frozen { last_turn.before(QUIET) } else { last_turn };
         self.connections.values_mut().for_each(|one| one.woke(pause, was_frozen, since, now));
@@ -255,6 +269,7 @@ impl<B: Backend> EventLoop<B> {
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
             connection.woke(self.paused, self.was_frozen, now, now);
+            connection.expect_resending(&self.resending);
         }
         self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;

@@ -1,5 +1,6 @@
 //! How long a connection's commands have waited before they were taken, and what that leaves them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_client::{LEAST_WRITE_TIME, Moment, REQUEST_LIMIT};
@@ -36,6 +37,8 @@ pub struct Waiting {
     held_since: Option<Moment>,
     stalled: Duration,
     backlog: Option<Backlog>,
+    /// The next bytes that arrive in this time may be from before the host was halted.
+    resending: Option<Range<Moment>>,
 }
 
 impl Waiting {
@@ -48,6 +51,15 @@ impl Waiting {
     pub fn read(&mut self, bytes: usize) {
         self.backlog.iter_mut().for_each(|backlog| backlog.read(bytes));
         (self.arrived, self.stalled) = (self.unread_since, Duration::ZERO);
+        if let Some(time) = self.resending.take_if(|time| self.arrived >= Some(time.start))
+            && let Some(arrived) = self.arrived.filter(|at| *at < time.end)
+        {
+            self.backlog = Some(Backlog::resent(self.backlog.take(), arrived));
+        }
+    }
+
+    pub fn expect_resending(&mut self, time: Range<Moment>) {
+        self.resending = Some(time);
     }
 
     /// The schedule has no room for the next command.

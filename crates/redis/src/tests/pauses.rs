@@ -100,6 +100,21 @@ fn a_freeze_counts_against_the_rest_of_a_pipeline_whose_start_was_read_before_it
 }
 
 #[test]
+fn writes_that_are_sent_again_after_a_freeze_are_refused_but_reads_and_new_clients_go_on() {
+    let rig = Rig::new();
+    let [mut old, mut late] = [rig.client(), rig.client()];
+    assert_eq!([old.ask("PING"), late.ask("PING")], ["+PONG"; 2]);
+    rig.state().is_prompt = true;
+    rig.state().frozen = Duration::from_secs(60);
+    // The port has found the freeze by the time it answers this.
+    assert_eq!(rig.client().ask("PING"), "+PONG");
+    thread::sleep(Duration::from_millis(1500));
+    assert_eq!(old.ask("GET key"), "nil");
+    assert_eq!(code(&late.ask("SET key old")), "TRYAGAIN");
+    assert_eq!([late.ask("SET key new"), rig.client().ask("SET key new")], ["+OK"; 2]);
+}
+
+#[test]
 fn a_client_that_never_falls_silent_outlasts_a_pause_of_under_a_second() {
     let rig = Rig::new();
     let (mut client, read) = (rig.client(), format!("GET {}", "k".repeat(2000)));
