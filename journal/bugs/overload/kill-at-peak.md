@@ -70,6 +70,14 @@ The runs had no bound of twice the reserve, which this rate does not reach. With
 - The planner can still move shards in the 0.3 s before the server is marked down. It moved 22 in one run.
 - If the pool does stay `Tight` for long, the line that this leaves passes for an overload. The puts that waited are then refused just as room comes. That has [since been fixed](../space/shortage-taken-for-overload.md).
 
+## The test (2027-01-10)
+
+The scenario `heavy-kill-while-cleaning` kills an owner and a memory server four times, under about 11,000 puts of 8 KB a second. It runs outside CI, and takes about 50 s.
+On four cores, no request was refused in its 2 s before the first kill. In the 2 s after the worst kill, 515, 950, 1,397 and 137 were, in four runs. With one kill it showed in only 3 runs of 10.
+It judges the refusals alone, since auctions are late at that load even before the kill. We did not trace which of the causes above it meets.
+
+With 16 or 32 clients that hardly pause, nothing was refused in six runs. They all wait for the dead steward, so the load stops just when it matters.
+
 ## Wrong guesses
 
 - **That late callers' short deadlines start the shedding.** In the third run above, one window began with short queues and 35 with long ones, mostly at a steward.
