@@ -103,6 +103,9 @@ impl Engine {
         self.wait(entered, until.min(self.wake()))?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {
+            self.node.abandon(clock::now());
+        }
+        if self.node.may_stop() {
             return Ok(false);
         }
         if orders.leave {

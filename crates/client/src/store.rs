@@ -7,21 +7,19 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use hotshard_link::{clock, random};
-use hotshard_node::{self as node, Mirror, Node};
+use hotshard_node::{self as node, LAST_HAND_OVER, Mirror, Node};
 
 use crate::engine::Engine;
 use crate::helm::Helm;
 use crate::shared::Shared;
-use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, Trouble, UnixMillis};
-
-/// For how long a node that is dropped tries to hand over indexes that the pool may lack.
-const LAST_HAND_OVER: Duration = Duration::from_secs(10);
+use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, UnixMillis};
 
 /// A handle to the node in this process. Clones are cheap and share that node.
 ///
-/// Dropping the last handle stops the node at once, which the cluster takes for a crash: it loses
+/// Dropping the last handle stops the node, which the cluster takes for a crash: it loses
 /// nothing that the pool has, but the node's shards stall until they are recovered. Call [`leave`](Self::leave) first.
-/// While the pool may lack its indexes, the drop itself tries to leave, for up to 10 s.
+/// If the pool may lack its indexes, the node leaves instead. The drop waits up to 10 s for that, and a node
+/// that still has a last index then goes on in the background, until it has handed that over or the process ends.
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
 
@@ -75,7 +73,7 @@ impl Store {
 
     /// Hands this node's shards to others and leaves the cluster. Returns false if that is not
     /// done within `timeout`; it goes on regardless. While the status shows
-    /// [`Trouble::LastIndex`](crate::Trouble::LastIndex), dropping the store would lose keys.
+    /// [`Trouble::LastIndex`](crate::Trouble::LastIndex), ending the process would lose keys.
     pub fn leave(&self, timeout: Duration) -> bool {
         self.shared().order(|orders| orders.leave = true);
         self.wait_left(timeout) && !self.has_failed()
@@ -175,17 +173,10 @@ impl fmt::Debug for Store {
 
 impl Drop for Inner {
     fn drop(&mut self) {
+        self.shared.order(|orders| orders.stop = true);
         // A waker can hold the last handle, and wakers are dropped on the engine's own thread.
         let engine = self.engine.take_if(|engine| engine.thread().id() != thread::current().id());
-        let Status { trouble, index_bytes, .. } = self.shared.status();
-        let lacks_tables =
-            matches!(trouble, Some(Trouble::NoPool | Trouble::DataLost | Trouble::LastIndex));
-        if lacks_tables && index_bytes > 0 && engine.is_some() {
-            self.shared.order(|orders| orders.leave = true);
-            self.shared.wait_for(Phase::Left, LAST_HAND_OVER);
-        }
-        self.shared.order(|orders| orders.stop = true);
-        if let Some(engine) = engine {
+        if let Some(engine) = engine.filter(|_| self.shared.wait_for(Phase::Left, LAST_HAND_OVER)) {
             // A panic there was reported when it happened.
             let _ = engine.join();
         }

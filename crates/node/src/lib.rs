@@ -28,5 +28,6 @@ pub use follower::{Beginning, Delivery, Follower, Hole, Keeper};
 pub use hotshard_reader::{Account, Answer, Credit, Draft, Kept, Lookups, Route, Version};
 pub use job::{Deadline, Done, Entry, Job, Page, Ticket};
 pub use node::Node;
+pub use node::departure::LAST_HAND_OVER;
 pub use node::mirror::Mirror;
 pub use node::trouble::Trouble;

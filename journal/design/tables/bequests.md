@@ -65,7 +65,7 @@ That leaves these cases:
 - An index is lost by a third failure: the giver's death before it has supplied, or the death of an heir that was allowed to write.
 - An evicted steward's index is not taken if its heir has written and dropped a bucket, or if the shard has changed its epoch again.
 - A part of an index is still dropped when its tables are gone, and cached values are not handed on.
-- Dropping a `Store`, a second signal and SIGKILL are crashes.
+- A second signal and SIGKILL are crashes. So was [dropping a `Store`](../../bugs/tables/dropped-store-loses-last-indexes.md).
 
 ## Tests
 

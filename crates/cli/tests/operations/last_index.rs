@@ -1,9 +1,12 @@
 //! After two memory servers are lost, no drain or signal costs a key that could still be read.
 
-use std::fs;
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::net::TcpStream;
+use std::sync::{Mutex, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use hotshard_client::{Config, Error, Store, Trouble};
+use hotshard_client::{Config, Error, Job, Pipeline, Store, Trouble};
 use hotshard_cluster::{Role, Signal};
 
 use crate::support::{Content, Local, PATIENCE, eventually, fails, succeeds};
@@ -186,18 +189,119 @@ fn no_key_is_called_lost_while_a_paused_node_has_its_index() {
     }
 }
 
-#[test]
-fn a_store_that_is_dropped_hands_its_last_indexes_over() {
-    let mut local = small(1);
+/// After the loss of two servers: a bidder, a `Store` that stewards the keys that are left, and those keys.
+fn with_last_indexes_in_a_store(local: &mut Local) -> (Store, Store, Content) {
     let bidder = local.embed();
-    let (_, left) = lose_two_servers(&mut local, &bidder);
+    let (_, left) = lose_two_servers(local, &bidder);
     let heir = Store::join(Config::new(local.cluster.manifest().coordinators())).unwrap();
     local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
-    assert_ends(&mut local, 0);
+    assert_ends(local, 0);
     local.cluster.restart(Role::Node, 0).unwrap();
     eventually("it is back", || {
         local.json("status")["nodes"] == 3 && heir.status().trouble == Some(Trouble::NoPool)
     });
+    (bidder, heir, left)
+}
+
+#[test]
+fn a_store_that_is_dropped_hands_its_last_indexes_over() {
+    let mut local = small(1);
+    let (bidder, heir, left) = with_last_indexes_in_a_store(&mut local);
     drop(heir);
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+}
+
+/// A node with no lease shows no other trouble than `Joining`, and cannot leave within the time of the drop.
+#[test]
+fn a_store_that_is_dropped_without_a_lease_hands_its_last_indexes_over_later() {
+    let mut local = small(1);
+    let (bidder, heir, left) = with_last_indexes_in_a_store(&mut local);
+    let signal_coordinators = |signal| {
+        (0..3).for_each(|nth| local.cluster.signal(Role::Coordinator, nth, signal).unwrap())
+    };
+    signal_coordinators(Signal::STOP);
+    eventually("its lease ends", || heir.status().trouble == Some(Trouble::Joining));
+    let address = heir.address();
+    drop(heir);
+    signal_coordinators(Signal::CONT);
+    eventually("it has stopped", || TcpStream::connect(address).is_err());
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+}
+
+#[test]
+fn a_store_that_is_dropped_in_a_waker_hands_its_last_indexes_over() {
+    let mut local = small(1);
+    let (bidder, heir, left) = with_last_indexes_in_a_store(&mut local);
+    let (address, (give, take)) = (heir.address(), mpsc::channel::<Pipeline>());
+    let take = Mutex::new(take);
+    let mut pipeline = heir.pipeline(move || drop(take.lock().unwrap().recv()));
+    drop(heir);
+    assert!(pipeline.arm());
+    pipeline.submit(0, Job::Count, Duration::ZERO);
+    pipeline.flush();
+    give.send(pipeline).unwrap();
+    eventually("it has stopped", || TcpStream::connect(address).is_err());
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+}
+
+#[test]
+fn a_store_that_is_dropped_after_a_pause_hands_its_last_indexes_over() {
+    let mut local = small(1);
+    let (bidder, heir, left) = with_last_indexes_in_a_store(&mut local);
+    let (address, life) = (heir.address(), heir.status().incarnation);
+    let (resume, resumed) = mpsc::channel::<()>();
+    let resumed = Mutex::new(resumed);
+    let mut pipeline = heir.pipeline(move || _ = resumed.lock().unwrap().recv_timeout(PATIENCE));
+    assert!(pipeline.arm());
+    pipeline.submit(0, Job::Count, Duration::ZERO);
+    pipeline.flush();
+    eventually("it is evicted", || {
+        let status = local.cluster.status().unwrap_or_default();
+        let nodes = status["node_list"].as_array();
+        nodes.is_some_and(|nodes| nodes.iter().all(|node| node["address"] != address.to_string()))
+    });
+    drop((resume, pipeline));
+    let woke = Instant::now();
+    while heir.status().incarnation == life {
+        assert!(woke.elapsed() < PATIENCE, "it never learns of its eviction");
+        thread::sleep(Duration::from_millis(1));
+    }
+    drop(heir);
+    eventually("it has stopped", || TcpStream::connect(address).is_err());
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+}
+
+#[test]
+fn a_store_that_is_dropped_before_it_has_seen_the_loss_hands_its_last_indexes_over() {
+    let mut local = small(1);
+    let bidder = local.embed();
+    let steward = Store::join(Config::new(local.cluster.manifest().coordinators())).unwrap();
+    assert!(steward.wait_ready(PATIENCE));
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    assert_ends(&mut local, 0);
+    let mut left = Content::from_iter((100..400).map(|n| (format!("kept:{n}").into(), vec![7])));
+    for (key, value) in &left {
+        eventually("it is stored", || bidder.put(key, &value[..]).wait().is_ok());
+    }
+    let homes = [0, 1, 2].map(|nth| {
+        let region = crate::damage::read_region(&local, nth);
+        let found = memchr::memmem::find_iter(&region, b"kept:");
+        BTreeSet::from_iter(found.map(|at| region[at..at + 8].to_vec()))
+    });
+    let spared = (0..3).max_by_key(|&nth| homes[nth].len()).unwrap();
+    let lost = || (0..3).filter(|nth| *nth != spared);
+    // An append that is slow is made again on other servers, and only one of the two records counts.
+    left.retain(|key, _| {
+        homes[spared].contains(key) && !lost().all(|nth| homes[nth].contains(key))
+    });
+    assert!(!left.is_empty());
+    local.cluster.restart(Role::Node, 0).unwrap();
+    eventually("it is back", || local.json("status")["nodes"] == 3);
+
+    lost().for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    let address = steward.address();
+    drop(steward);
+    lost().for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    eventually("it has stopped", || TcpStream::connect(address).is_err());
     assert_eq!(readable(&bidder, &left).len(), left.len());
 }

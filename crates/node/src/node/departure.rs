@@ -16,6 +16,10 @@ use crate::steward::Steward;
 const LINGER: Duration = REQUEST_LIMIT;
 /// How often a node that cannot leave says why.
 const EXPLAIN: Duration = Duration::from_secs(10);
+/// How long an abandoned node waits for the pool to show that it has the tables, before it begins to leave.
+const POOLS_ANSWER: Duration = Duration::from_millis(250);
+/// How long an abandoned node stays for anything but a last index.
+pub const LAST_HAND_OVER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -30,9 +34,22 @@ pub enum Stage {
     Left,
 }
 
+/// How far a node is whose program has no more use for it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Abandonment {
+    #[default]
+    Wanted,
+    /// It was abandoned at this time, and waits to hear that the pool has what it has.
+    Asking(Moment),
+    /// It has not heard that, and so leaves.
+    Leaving(Moment),
+    MayStop,
+}
+
 #[derive(Default)]
 pub struct Departure {
     pub stage: Stage,
+    abandonment: Abandonment,
     /// The life that has given its lease up so that its log is recovered, if any has.
     given_up: Option<Incarnation>,
     /// It is leaving, and has an index that is nowhere else.
@@ -63,6 +80,33 @@ impl Departure {
     pub fn start_over(&mut self, ctx: &Context) {
         if self.given_up.replace(ctx.me) != Some(ctx.me) {
             tracing::warn!("writes cannot reach a second memory server; rejoining to settle them");
+        }
+    }
+
+    pub fn abandon(&mut self, ctx: &Context, steward: &Steward) {
+        self.abandonment = Abandonment::Asking(ctx.now);
+        self.review_abandonment(ctx, steward);
+    }
+
+    #[inline]
+    pub fn may_stop(&self) -> bool {
+        self.abandonment == Abandonment::MayStop
+    }
+
+    /// Only what the pool has answered since counts. The map, and so the node's trouble, is late with a loss.
+    fn review_abandonment(&mut self, ctx: &Context, steward: &Steward) {
+        let (Abandonment::Asking(since) | Abandonment::Leaving(since)) = self.abandonment else {
+            return;
+        };
+        let is_under_way = self.abandonment == Abandonment::Leaving(since) && ctx.holds_lease();
+        let has_work = is_under_way || steward.has_bequests() && steward.is_needed_by_heirs(ctx);
+        let stays = steward.holds_last_index(ctx, since.max(ctx.now.before(LEASE)))
+            || has_work && ctx.now < since + LAST_HAND_OVER;
+        if !stays || self.stage == Stage::Left {
+            self.abandonment = Abandonment::MayStop;
+        } else if ctx.now >= since + POOLS_ANSWER {
+            self.abandonment = Abandonment::Leaving(since);
+            self.stage = self.stage.max(Stage::Draining);
         }
     }
 
@@ -98,6 +142,7 @@ impl Departure {
     }
 
     pub fn poll(&mut self, ctx: &mut Context, steward: &Steward, is_idle: bool) {
+        self.review_abandonment(ctx, steward);
         self.stage = self.next_stage(ctx, steward, is_idle);
         if self.holds_last_index && self.explaining.due(ctx.now, EXPLAIN) {
             tracing::warn!("{}", Trouble::LastIndex);

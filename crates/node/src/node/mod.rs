@@ -1,7 +1,7 @@
 //! The node as its driver sees it: inputs, one `poll`, and outputs.
 
 mod audit;
-mod departure;
+pub mod departure;
 mod from_coordinator;
 mod from_peer;
 mod from_pool;
@@ -400,6 +400,18 @@ impl Node {
     /// Begins to hand the shards over and to leave. It is done when the phase is [`Phase::Left`].
     pub fn leave(&mut self) {
         self.departure.stage = self.departure.stage.max(Stage::Draining);
+    }
+
+    /// Takes note that its program has no more use for it. It must be polled until it [may stop](Self::may_stop).
+    pub fn abandon(&mut self, now: Now) {
+        self.set_time(now);
+        self.departure.abandon(&self.ctx, &self.life.steward);
+    }
+
+    /// Whether it is abandoned, and no index would be lost with it.
+    #[inline]
+    pub fn may_stop(&self) -> bool {
+        self.departure.may_stop()
     }
 
     pub fn status(&self) -> Status {
