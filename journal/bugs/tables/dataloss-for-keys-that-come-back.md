@@ -44,3 +44,13 @@ No heir changes such a shard meanwhile. So the index now also outlasts the death
 
 A review found that such a leader gave the holder up at once, since only each coordinator's own roll said who may return. A leader now puts the address and nonce of each holder that it waits for into the replicated state (`Step::AwaitHolder`).
 The test is `a_silent_node_is_waited_for_by_a_leader_that_has_restarted_since`. The cost is that a holder which ends while no coordinator runs has to be started again at its address, or given up.
+
+## Tables that are lost just after the recovery, 2027-01-10
+
+The replicated state now remembers who had each index at an eviction, and strands it if the tables are lost later in that epoch. That needs no mark in the map, so a plain failover sends nothing more.
+`a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loaded_them` now passes.
+
+The memory ends with the recovery's row, 5 s after the shards were dealt out. After that the holder's node may have forgotten that life, so it would never say that it has no index, and the keys would wait for an operator.
+An heir that has not loaded by then is still not covered, as when it has no room to own the shard. `a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables` is expected to fail.
+
+The cost is a field in the coordinators' snapshot. And if a node's host loses power up to 5 s before its tables' servers, `accept-loss` can need `--give-up-down-servers`, as it does when they fail together.

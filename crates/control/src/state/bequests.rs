@@ -41,6 +41,7 @@ impl State {
 
     fn begin_bequest(&mut self, id: ShardId, bequest: Bequest) {
         self.end_stranded(id);
+        self.former_holders.remove(&id);
         self.set_mark(Mark::Bequeathed(id, bequest), true);
     }
 
@@ -73,14 +74,35 @@ impl State {
     }
 
     fn strand(&mut self, id: ShardId, row: &Shard, holder: Incarnation, is_unchanged: bool) {
-        if !self.map.can_load(&row.tables) && !self.map.before(Rules::V0_5) {
+        if self.map.before(Rules::V0_5) {
+            return;
+        }
+        if self.map.can_load(&row.tables) {
+            self.former_holders.insert(id, (holder, row.epoch));
+        } else {
             let unchanged_since = is_unchanged.then_some(row.epoch);
             self.set_mark(Mark::Stranded(id, Stranded { holder, unchanged_since }), true);
         }
     }
 
+    /// The tables may be lost before the heir has loaded them. A former holder is remembered for as long as its
+    /// recovery, since that is how long its own node and the leader's roll remember that life.
+    fn strand_former_holders(&mut self) {
+        let map = &self.map;
+        self.former_holders.retain(|id, (holder, epoch)| {
+            map.shards[id.index()].epoch == *epoch && map.recoveries.contains_key(holder)
+        });
+        let lost = self
+            .former_holders
+            .extract_if(.., |id, _| !map.can_load(&map.shards[id.index()].tables));
+        for (id, (holder, _)) in Vec::from_iter(lost) {
+            self.set_mark(Mark::Stranded(id, Stranded { holder, unchanged_since: None }), true);
+        }
+    }
+
     /// Nobody waits for an index that the tables can give again.
     pub(super) fn review_stranded(&mut self) {
+        self.strand_former_holders();
         for (id, _) in Vec::from_iter(self.map.stranded_indexes()) {
             if self.map.can_load(&self.map.shards[id.index()].tables) {
                 self.end_stranded(id);

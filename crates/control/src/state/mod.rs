@@ -28,7 +28,7 @@ mod upgrade;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_map::{
     Border, Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
 };
@@ -81,6 +81,8 @@ pub struct State {
     next_starts: BTreeMap<Incarnation, u64>,
     /// The holders of stranded indexes that a leader has heard, and so waits for. Its successors may never have.
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
+    /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
+    former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,

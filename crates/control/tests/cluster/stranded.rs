@@ -60,19 +60,30 @@ fn a_silent_node_is_waited_for_by_a_leader_that_has_restarted_since() {
     cluster.within(ms(1000), |it| it.map().index_holders().is_empty());
 }
 
-/// A known issue. Only an index whose tables were out of reach at the eviction is stranded.
-#[test]
-#[should_panic(expected = "nobody waits for its index")]
-fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loaded_them() {
+/// The tables are lost so many milliseconds after a silent node's shards were dealt out.
+fn assert_is_waited_for_if_the_tables_are_lost_after(millis: u64) {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.run(ms(500));
     cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
     let silent = cluster.nodes[0].id.unwrap();
     cluster.nodes[0].running = false;
     cluster.within(ms(5000), |it| it.map().shards.iter().all(|it| it.placement.steward != silent));
+    cluster.run(ms(millis));
     cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
     cluster.within(ms(3000), |it| it.status().memory_servers == 0);
     assert!(cluster.map().index_holders().contains(&silent), "nobody waits for its index");
+}
+
+#[test]
+fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loaded_them() {
+    assert_is_waited_for_if_the_tables_are_lost_after(0);
+}
+
+/// A known issue. Who had an index is forgotten together with its recovery.
+#[test]
+#[should_panic(expected = "nobody waits for its index")]
+fn a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables() {
+    assert_is_waited_for_if_the_tables_are_lost_after(10_000);
 }
 
 #[test]

@@ -119,6 +119,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         turned_owned,
         leads: Default::default(),
         awaited: Default::default(),
+        former_holders: Default::default(),
         next_starts: Default::default(),
         effects: Effects::default(),
     }

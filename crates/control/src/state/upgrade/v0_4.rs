@@ -14,10 +14,10 @@ use crate::State;
 
 pub(super) const HEADER: [u8; 2] = [0, 5];
 
-/// The map comes first, and what follows it has only gained an empty collection at its end.
+/// The map comes first, and what follows it has only gained two empty collections at its end.
 pub(super) fn decode(bytes: &[u8]) -> postcard::Result<State> {
     let (map, rest) = postcard::take_from_bytes::<Map>(bytes)?;
-    postcard::from_bytes(&[&postcard::to_stdvec(&today::Map::from(map))?, rest, &[0]].concat())
+    postcard::from_bytes(&[&postcard::to_stdvec(&today::Map::from(map))?, rest, &[0, 0]].concat())
 }
 
 #[derive(Deserialize)]
