@@ -36,3 +36,14 @@ A firewall that also resets open links sends what an ended process sends, and so
 
 With the fix, `sabotage::rejoin_to_bequeath` searched for four minutes and found no failing run, since a cut-off node now stayed even with that rule off.
 Each now has its own switch, and the test of joining again runs with the other off. The first test of `Rule::StayThroughCut` found nothing, because a simulated node never gave up on the coordinators as the command does. `Fault::QuitIfFree` does that.
+
+## Resets while the coordinators run, 2027-01-10
+
+The packets cannot tell that firewall from a server's end, but a node that hears the coordinators knows that its cluster has not ended. Such a node now stays with a last index, whatever the servers' addresses answer.
+`tools/known-issues/cases/firewall_resets_links_to_the_pool.py` shows it, and stopped the node before.
+
+The first attempt stayed only while the map showed the server as up. The node still stopped a second later, since the leader marks a server down that the stewards cannot reach.
+
+The cost is that the last steward needs a second signal if all memory servers were killed and the coordinators run on. Once those have ended too, it stops a second later than it did.
+A firewall that also resets the links to the coordinators leaves the node nothing to go by, so the test above is still expected to fail.
+This hid the rule of joining again once more, until it too was put under `Rule::StayThroughCut`.

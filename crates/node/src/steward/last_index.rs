@@ -86,9 +86,12 @@ fn misses_tables(ctx: &Context, id: ShardId) -> bool {
 }
 
 /// Whether an index may be worth saving. Once a loss `is_seen`, any server that has not ended may come back with
-/// records. A node that is cut off sees no loss, so even without one, silence is not the pool's end.
+/// records. A node that is cut off sees no loss, so even without one, silence is not the pool's end. Nor are
+/// resets, which a firewall may send, while the coordinators run. The map is no second witness: a server is
+/// down there if the stewards cannot reach it.
 fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
     ctx.map.servers.iter().any(|(&id, row)| match is_seen {
+        _ if ctx.now < ctx.led_until && upheld(Rule::StayThroughCut) => true,
         true => !ctx.pool.has_ended(id),
         false if !upheld(Rule::StayThroughCut) => row.up && ctx.pool.is_ready(id),
         false => row.up && !ctx.pool.seems_ended(id),

@@ -85,7 +85,7 @@ fn refusals_show_an_end_after_silence_only_if_the_host_took_connections_meanwhil
     }
 }
 
-/// A known issue. The end of a process sends the very same packets.
+/// A known issue. The end of a process sends the very same packets, and a node that hears no coordinator has nothing else.
 #[test]
 #[should_panic(expected = "a firewall passes for the end")]
 fn a_firewall_that_resets_an_open_link_does_not_show_its_servers_end() {
