@@ -50,9 +50,9 @@ pub enum JoinError {
     /// A coordinator's or the advertised address has the wrong form.
     #[error("{0:?} is not an address of the form host:port")]
     BadAddress(String),
-    /// Other nodes would not know where to find this one.
+    /// Other nodes would not know where to find this one, since it listens on IPv4 and the coordinators are on IPv6.
     #[error(
-        "no coordinator can be resolved and routed to, so this host's address is unknown; listen on one address and not on {0}, or give one to advertise"
+        "no coordinator is reached over IPv4, so this host's address is unknown; listen on one address and not on {0}, or give one to advertise"
     )]
     NothingToAdvertise(SocketAddr),
     /// The node's address is on loopback, and a coordinator is on another host.
@@ -107,22 +107,36 @@ impl Config {
         Ok(())
     }
 
-    /// Opens the node's port. Also returns the address that other nodes are to dial.
-    pub(crate) fn bind(&self) -> Result<(TcpListener, String), JoinError> {
-        let (listen, host) = self.choose(routes_to)?;
-        let listener = hotshard_link::listen(listen, self.secret.as_ref())?;
+    /// Opens the node's port. Also returns the address that other nodes are to dial, unless no coordinator can be
+    /// resolved and routed to yet. The first link to one then [shows it](address_facing).
+    pub(crate) fn bind(&self) -> Result<(TcpListener, Option<String>), JoinError> {
+        let open = |address| hotshard_link::listen(address, self.secret.as_ref());
+        let has_route = || self.coordinators.iter().any(|it| routes_to(it).next().is_some());
+        let (listen, host) = match self.choose(routes_to) {
+            Ok(chosen) => chosen,
+            Err(_) if !has_route() => {
+                // The names may yet lead to either family.
+                let both = (self.listen == Self::ANY_ADDRESS)
+                    .then(|| open((Ipv6Addr::UNSPECIFIED, 0).into()).ok())
+                    .flatten()
+                    .filter(|it| rustix::net::sockopt::ipv6_v6only(it) == Ok(false));
+                return Ok((both.map_or_else(|| open(self.listen), Ok)?, None));
+            }
+            // A name may have begun to resolve just now.
+            Err(_) => self.choose(routes_to)?,
+        };
+        let listener = open(listen)?;
         let bound = listener.local_addr()?;
         let address = match (&self.advertise, host) {
             (Some(given), _) => given.clone(),
-            (None, Some(host)) if host.contains(':') => format!("[{host}]:{}", bound.port()),
-            (None, Some(host)) => format!("{host}:{}", bound.port()),
+            (None, Some(host)) => with_port(&host, bound.port()),
             (None, None) => bound.to_string(),
         };
         // Without a secret no other host lets it in, and the handshake says so.
         if self.secret.is_some() {
             check_reach(&address, &self.coordinators)?;
         }
-        Ok((listener, address))
+        Ok((listener, Some(address)))
     }
 
     /// Where to listen, and the host to give out if neither that nor `advertise` says it.
@@ -153,8 +167,7 @@ impl Config {
             .filter(|(own, _)| is_default || listen.is_ipv6() || own.is_ipv4())
             .min_by_key(|(own, _)| own.is_loopback())
             .ok_or(JoinError::NothingToAdvertise(listen))?;
-        Ok(if own.is_loopback() && !is_host_only(peer) {
-            // That is this host's own name, which leads to loopback only from here.
+        Ok(if is_own_name(peer, own) {
             (listen, Some(host_of(peer).to_owned()))
         } else if is_default {
             ((own, 0).into(), None)
@@ -162,6 +175,30 @@ impl Config {
             (listen, Some(own.to_string()))
         })
     }
+}
+
+/// Whether the `peer` that is reached from `own` goes by this host's name, which leads to loopback only from here.
+fn is_own_name(peer: &str, own: IpAddr) -> bool {
+    own.is_loopback() && !is_host_only(peer)
+}
+
+/// What a node that is `bound` to all addresses gives out, if it reaches `coordinator` from `own`.
+pub(crate) fn address_facing(
+    coordinator: &str,
+    own: IpAddr,
+    bound: SocketAddr,
+) -> Result<String, JoinError> {
+    if is_own_name(coordinator, own) {
+        Ok(with_port(host_of(coordinator), bound.port()))
+    } else if bound.is_ipv6() || own.is_ipv4() {
+        Ok(SocketAddr::new(own, bound.port()).to_string())
+    } else {
+        Err(JoinError::NothingToAdvertise(bound))
+    }
+}
+
+fn with_port(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 /// `None` unless it has the form `host:port`.
@@ -203,6 +240,17 @@ mod tests {
         assert_eq!(choose("gone:1", "", Some("[fd00::5]:7300")).unwrap(), "[::]:7300 ");
         assert_eq!(choose("gone:1", "", Some("six:7300")).unwrap(), "[::]:7300 ");
         assert_eq!(choose("gone:1", "", None), None);
+    }
+
+    #[test]
+    fn a_node_that_began_with_no_route_gives_out_the_end_of_its_first_link() {
+        let facing = |own: &str, bound: &str| {
+            address_facing("name:1", own.parse().unwrap(), bound.parse().unwrap()).ok()
+        };
+        assert_eq!(facing("10.0.0.5", "[::]:9").unwrap(), "10.0.0.5:9");
+        assert_eq!(facing("fd00::5", "[::]:9").unwrap(), "[fd00::5]:9");
+        assert_eq!(facing("127.0.0.1", "0.0.0.0:9").unwrap(), "name:9");
+        assert_eq!(facing("fd00::5", "0.0.0.0:9"), None);
     }
 
     /// A known issue.

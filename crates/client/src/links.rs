@@ -16,6 +16,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::config::address_facing;
 use crate::resolver::Resolver;
 use crate::shared::Shared;
 
@@ -192,6 +193,13 @@ impl Links {
     fn read(&mut self, key: usize, node: &mut Node) -> Result<(), LinkError> {
         let link = &mut self.links[key];
         let began = Moment(clock::boot_nanos());
+        // Until it has joined, a node dials nothing but coordinators.
+        let name = link.dial.as_ref().filter(|_| node.lacks_address()).map(|dial| &dial.name);
+        let address = name.map(|name| {
+            let own = link.connection.local_address()?.ip().to_canonical();
+            address_facing(name, own, self.listener.local_addr()?).map_err(io::Error::other)
+        });
+        let mut address = address.transpose()?;
         link.connection.flush()?;
         link.connection.read()?;
         // Leases depend on this being read after the bytes arrived.
@@ -203,6 +211,7 @@ impl Links {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
                 (Input::Established(remote), Some(id)) => {
                     link.dial = None;
+                    address.take().into_iter().for_each(|it| node.advertise(it));
                     node.connected(id, remote, now);
                 }
                 (Input::Established(remote), None) => {

@@ -45,8 +45,15 @@ impl Store {
         crate::alarm::start()?;
         let (listener, advertised) = config.bind()?;
         let (address, has_secret) = (listener.local_addr()?, config.secret.is_some());
+        if advertised.is_none() {
+            let coordinators = &config.coordinators;
+            tracing::warn!(
+                ?coordinators,
+                "no coordinator can be resolved and routed to; waiting for one"
+            );
+        }
         let node_config = node::Config {
-            address: advertised,
+            address: advertised.unwrap_or_default(),
             coordinators: config.coordinators,
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,

@@ -45,6 +45,15 @@ fn settings_that_cannot_work_are_refused() {
 }
 
 #[test]
+fn a_node_starts_before_the_names_of_its_coordinators_resolve() {
+    // No name server is asked about an empty label.
+    let secret = Secret::new("s".repeat(16)).ok();
+    let store = Store::join(Config { secret, ..Config::new(["not..yet:1"]) }).unwrap();
+    assert_eq!(store.get("k").wait(), Err(Error::TryAgain));
+    TcpStream::connect(("127.0.0.1", store.address().port())).unwrap();
+}
+
+#[test]
 fn requests_over_a_limit_are_refused() {
     let (store, _coordinator) = lonely();
     let long = vec![0; MAX_KEY + 1];

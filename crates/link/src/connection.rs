@@ -109,6 +109,10 @@ impl Connection {
         self.stream.peer_addr().is_ok()
     }
 
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        self.stream.local_addr()
+    }
+
     /// What a route for datagrams beside this link needs: its keys, the other end's address, and the
     /// path's MTU as far as the kernel knows it.
     pub fn path(&self) -> Option<(&LinkKeys, SocketAddr, usize)> {

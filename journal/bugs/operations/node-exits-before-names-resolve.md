@@ -23,3 +23,12 @@ A node gives out its address that faces the coordinators, and looked for a route
 ## The cost
 
 A list in which every name is misspelt gives a warning and a wait, in place of an exit.
+
+## The library, 2027-01-10
+
+`Store::join` now succeeds too. With no route yet, the node listens on all addresses, of both families if the host can, and gives out its own end of its first link to a coordinator.
+It cannot apply to join before that link exists, so nothing waits for longer. The commands' own wait is gone, since they use the same code.
+
+`a_node_starts_before_the_names_of_its_coordinators_resolve` in `crates/client/tests/without_cluster.rs` tests the start, and `tools/known-issues/cases/join_before_names_resolve.py` the joining.
+
+Such a node listens more widely than one that found its route at once, though only with a secret. With a misspelt name, `load` and `dump` now fail only after their wait to join, as they do without a secret.

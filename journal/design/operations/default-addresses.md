@@ -21,6 +21,7 @@ Three hosts in network namespaces, with such names and no `--listen` anywhere, f
 Without a secret everything stays on loopback. With one, a memory server listens on all addresses, since it knows no peer to face.
 
 One case is left. A node that is told `localhost` for a lone coordinator cannot know that other hosts will join.
+To serve them it would have to listen on all addresses, and so would every node of a cluster that is meant to stay on loopback. That was not built.
 
 ## The units
 

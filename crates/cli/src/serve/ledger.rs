@@ -70,8 +70,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let prefixes = args.prefix.into_iter().map(String::into_bytes).collect();
     let retention = Retention { age: args.retention, bytes: args.retention_size };
     let selection = Selection { prefixes, part: args.part };
-    let start = |config| Ledger::start(&args.data, selection.clone(), retention, config);
-    let ledger = ports::start_node(config, &process.stop, start)?;
+    let ledger = Ledger::start(&args.data, selection, retention, config)?;
     process.serve_metrics(ledger.watch())?;
     tracing::info!(data = %args.data.display(), "ledger started");
     let admin = access.client().with_timeout(Duration::from_secs(1));

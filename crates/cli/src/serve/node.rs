@@ -146,7 +146,7 @@ pub fn run(args: Args) -> Result<()> {
         threads: args.threads.unwrap_or(defaults.threads),
         ..defaults
     };
-    let store = ports::start_node(config, &process.stop, |config| Ok(Store::join(config)?))?;
+    let store = Store::join(config)?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
     let redis = Arc::new(Mutex::new(Port { server, stopping: false }));
     process.serve_metrics(Measured { node: store.metrics(), redis: redis.clone() })?;

@@ -1,4 +1,4 @@
-//! Waits until a process can open its ports: for an address, and for a predecessor that has just been killed.
+//! Waits until a process can open its ports, which a predecessor that has just been killed may still have.
 //!
 //! The kernel frees a dead process's memory before it closes its sockets, so a successor that is
 //! started at once finds them taken. With a large region that lasts for seconds.
@@ -7,15 +7,11 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use hotshard_client::{Config, JoinError};
-use hotshard_link::routes_to;
 use socket2::{Domain, Socket, Type};
 
 use crate::signals::Stop;
 
 const PATIENCE: Duration = Duration::from_secs(10);
-const LOOKUP_GAP: Duration = Duration::from_millis(500);
 
 /// Returns once nothing listens on `address`, or when it gives up. Any fault is left to the real bind.
 pub fn wait_until_free(address: SocketAddr, stop: &Stop) {
@@ -25,24 +21,6 @@ pub fn wait_until_free(address: SocketAddr, stop: &Stop) {
         let give_up = Instant::now() + PATIENCE;
         stop.wait_unless(|| !is_taken() || Instant::now() >= give_up);
     }
-}
-
-/// Starts a node once it can tell which address to give out. A new host may not resolve the coordinators yet.
-pub fn start_node<T>(
-    config: Config,
-    stop: &Stop,
-    start: impl Fn(Config) -> Result<T>,
-) -> Result<T> {
-    match start(config.clone()) {
-        Err(error) if matches!(error.downcast_ref(), Some(JoinError::NothingToAdvertise(_))) => {}
-        started => return started,
-    }
-    let coordinators = &config.coordinators;
-    tracing::warn!(?coordinators, "no coordinator can be resolved and routed to; waiting for one");
-    while !stop.is_requested() && coordinators.iter().all(|it| routes_to(it).next().is_none()) {
-        std::thread::sleep(LOOKUP_GAP);
-    }
-    start(config)
 }
 
 /// It does not listen, since the address may yet be refused for want of a credential.

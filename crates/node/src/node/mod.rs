@@ -128,6 +128,16 @@ impl Node {
         self.follower = Some(Box::new(follower));
     }
 
+    /// Whether it was made with an empty address. It must be [given one](Self::advertise) before it is
+    /// connected to a coordinator.
+    pub fn lacks_address(&self) -> bool {
+        self.ctx.config.address.is_empty()
+    }
+
+    pub fn advertise(&mut self, address: String) {
+        self.ctx.config.address = address;
+    }
+
     #[inline]
     fn set_time(&mut self, now: Now) {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
