@@ -65,6 +65,10 @@ impl Open {
         self.stream == Some(Stream::Missed)
     }
 
+    fn is_for_feed(&self) -> bool {
+        self.stream == Some(Stream::Feed)
+    }
+
     /// Whether a stale table may need it. What was not committed here is appended elsewhere.
     fn has_missed(&self) -> bool {
         self.missed.is_some() && self.needed > BatchNumber(0)
@@ -160,7 +164,7 @@ impl Segments {
                 });
                 let rank = |open: &Open| {
                     // A ledger that is away holds all of a segment that has a page.
-                    let is_for_feed = open.stream == Some(Stream::Feed);
+                    let is_for_feed = open.is_for_feed();
                     (
                         open.stream != Some(stream),
                         open.stream.is_some(),
@@ -195,7 +199,7 @@ impl Segments {
     }
 
     fn of_feed(&self) -> usize {
-        self.open.iter().filter(|it| it.stream == Some(Stream::Feed) && it.takes_appends()).count()
+        self.open.iter().filter(|it| it.is_for_feed() && it.takes_appends()).count()
     }
 
     /// A segment with no more room than this will soon be full.
@@ -324,6 +328,20 @@ impl Segments {
         self.preparer.poll(ctx, new, !has_spare);
     }
 
+    /// While a ledger is away, sets empty segments aside until the feed can avoid any one of these servers. Taking
+    /// one over in a fault would have its other records retained too. Returns the servers that it cannot avoid yet.
+    fn reserve_for_feed(&mut self, most: usize, mut servers: Vec<ServerId>) -> Vec<ServerId> {
+        servers.retain(|&server| {
+            let own = || self.open.iter().filter(|it| it.is_for_feed() && !it.closed);
+            if !(1..most).contains(&own().count()) || !own().all(|it| it.is_on(server)) {
+                return false;
+            }
+            let is_fit = |it: &&mut Open| !it.closed && it.next.offset == 0 && !it.is_on(server);
+            self.open.iter_mut().find(is_fit).map(|it| it.stream = Some(Stream::Feed)).is_none()
+        });
+        servers
+    }
+
     /// Asks for more segments if there are too few, or if all of them depend on one server.
     pub fn replenish(&mut self, ctx: &mut Context, has_shards: bool) {
         self.give_up_spares(ctx);
@@ -346,7 +364,15 @@ impl Segments {
         let extra = self.filled.len().min(most_extra);
         // In a packed pool, the room of the other spares is what lets writes go on.
         let is_lean = ctx.map.packed.is_some();
-        let for_feed = self.of_feed().max(1).min(most_of_feed(&ctx.map));
+        let most = most_of_feed(&ctx.map);
+        let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
+        let can_avoid = |&server: &_| ctx.map.has_pair(usable().filter(|it| *it != server));
+        let keeps_apart = ample && !is_lean && most > 1;
+        let mut unavoided = Vec::new();
+        if keeps_apart {
+            unavoided = self.reserve_for_feed(most, usable().filter(can_avoid).collect());
+        }
+        let for_feed = self.of_feed().max(1).min(most);
         let wanted =
             if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
         // So the next is asked for before the one is full.
@@ -359,12 +385,11 @@ impl Segments {
             open.room(ctx) > self.wanted.max(early) && !(ample && open.is_for_missed())
         };
         let spares = || self.open.iter().filter(|open| is_spare(open, early));
-        let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let mut avoid = Vec::new();
         if ample && !is_lean && spares().count() > 0 && spares().count() < wanted + 2 {
-            let common = usable().filter(|&server| spares().all(|open| open.is_on(server)));
-            let can_avoid = |&server: &_| ctx.map.has_pair(usable().filter(|it| *it != server));
-            avoid.extend(common.filter(can_avoid).map(Some));
+            let shared = || spares().filter(|open| !(keeps_apart && open.is_for_feed()));
+            let common = usable().filter(|&server| shared().all(|open| open.is_on(server)));
+            avoid.extend(common.filter(can_avoid).chain(unavoided).map(Some));
         }
         avoid.resize(avoid.len().max(wanted.saturating_sub(spares().count())), None);
         let is_ahead =
