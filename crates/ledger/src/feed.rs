@@ -76,6 +76,22 @@ struct Birth {
     time: Option<SystemTime>,
 }
 
+impl Birth {
+    fn of(folder: &Path) -> Result<Self> {
+        let file = fs::metadata(folder.join(FILE))?;
+        Ok(Self { inode: file.ino(), time: file.created().ok() })
+    }
+
+    fn name(self, head: &Head) -> u64 {
+        checksum_of(&seal(&head.identity.to_le_bytes(), &self))
+    }
+}
+
+/// Tells a folder from all others, even from its backups, which have older values.
+pub fn name_of(folder: &Path, head: &Head) -> Result<u64> {
+    Ok(Birth::of(folder)?.name(head))
+}
+
 impl Head {
     fn read(database: &Connection) -> Result<Self> {
         let mut head: Self = read_head(database)?;
@@ -283,14 +299,18 @@ impl Writer {
         File::open(folder.join(LOG))?.sync_data()?;
         write_witness(&witness, &stored)?;
         File::open(folder)?.sync_all()?;
-        let file = fs::metadata(folder.join(FILE))?;
-        let file = Birth { inode: file.ino(), time: file.created().ok() };
+        let file = Birth::of(folder)?;
         // Format 1 does not name its file, but only a copy is younger than its last block.
         if head.file.is_none() && last_time(&database)?.is_some_and(|it| Some(it) < file.time) {
             head.file = Some(Birth::default());
         }
         let leaps = head.identity != identity;
         Ok(Self { database, file, witness, head, stored, held_until: 0, leaps, awaits_fold: false })
+    }
+
+    /// See [`name_of`].
+    pub fn name(&self) -> u64 {
+        self.file.name(&self.head)
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.

@@ -247,11 +247,12 @@ impl Parts<'_> {
         pages.iter_mut().for_each(|page| self.sift(page, (&mut changes, &mut latest)));
         pages.retain(|page| !page.groups.is_empty());
         let State { folded, scans, scanned, .. } = *self.shared.state.lock();
+        let name = writer.name();
         let (head, is_awaited) =
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         head.standing.learn_span(delivery.ids_span);
         let era = Stamp { cluster, version: delivery.last_forfeit };
-        let has_rival = restores.runs_of_any(self.selection).any(|run| run.folder != head.identity);
+        let has_rival = restores.runs_of_any(self.selection).any(|run| run.folder != name);
         let is_first_era = era.version == MapVersion(0);
         let has_no_past =
             is_first_era && head.is_whole && head.standing.whole_since.cluster == cluster;

@@ -10,7 +10,7 @@ use hotshard_format::time::UnixMillis;
 use hotshard_map::{Doubts, Map};
 
 use crate::Selection;
-use crate::feed::Blocks;
+use crate::feed::{Blocks, name_of};
 use crate::ids::{Ids, Recent};
 use crate::onlooker::Onlooker;
 use crate::rival::Rival;
@@ -39,7 +39,7 @@ pub struct Overall {
 pub struct Saved {
     feed: Onlooker,
     pub selection: Selection,
-    /// It tells this folder from others.
+    /// It tells this folder from others, and from its copies.
     pub identity: u64,
     /// It began together with its cluster.
     pub is_whole: bool,
@@ -67,8 +67,8 @@ impl Saved {
             head.standing.give_up_ids();
         }
         Ok(Self {
+            identity: name_of(folder, &head)?,
             selection: head.selection,
-            identity: head.identity,
             is_whole: head.is_whole,
             standing: head.standing,
             position: head.position,

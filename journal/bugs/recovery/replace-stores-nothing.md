@@ -17,12 +17,15 @@ The good ledger was running, and folded the other's values over its rows. `--rep
 Once a ledger finds another folder's run in the map, each row that changes keeps what it held before, until the next loss. `--replace` goes back to that.
 The ledger also notes whether its values were out of date then, or came to be so. Its next scan would hide that, so `--replace` then needs `--stale`.
 
+A backup had the identity of its folder, so its restore could not be replaced either. A run now names the folder by that and by the inode and the time of birth of `feed.db`.
+
 A copy of `values.db` at that moment was weighed. It would miss the changes from before the loss that a ledger which is catching up has yet to read.
 
 ## The test
 
-`a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_found` in `crates/cli/tests/operations/ledger/restoring.rs`, and `own_values_outlast_a_rivals_restore_however_they_are_folded` in `crates/ledger/src/tests/restoring.rs`.
+`a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_found` and `a_ledger_can_replace_the_restore_of_its_own_backup` in `crates/cli/tests/operations/ledger/restoring.rs`, and `own_values_outlast_a_rivals_restore_however_they_are_folded` in `crates/ledger/src/tests/restoring.rs`.
 
 ## The cost
 
 After a restore from one of two ledgers, the other's values take up to twice their room until the next loss, and include some that were deleted since. Every row is a byte longer.
+A restore that was interrupted needs `--replace` if it goes on from a copy of the folder.
