@@ -27,3 +27,11 @@ A repair may copy up to an eighth of the pool more. A steward may have two more 
 ## What was not enough
 
 With one segment for the feed, as in commit 043273c5, the gap came after 69 s in place of 35 s.
+
+## Short pauses of servers (2027-01-10)
+
+An independent test of the ledger paused one server at a time for 1 s, beside 7 MB/s of other writes. The ledger was dropped after 12 to 18 pauses, and its feed had none of about 3,000 spends.
+The feed got its further segments only by taking them over in a fault, with the records that they had, and the other streams then had no segment of their own that avoided the server.
+
+A steward now sets empty segments aside for the feed as soon as a ledger is away, and keeps others for the other streams, so that each can avoid any one server.
+The test is `the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server` in `crates/node/src/steward/log/segments.rs`. A steward then has six to eight open segments while a ledger is away.

@@ -461,20 +461,64 @@ pub fn capacity(map: &Map) -> u64 {
 #[cfg(test)]
 mod tests {
     use hotshard_format::ids::{Incarnation, LedgerId};
-    use hotshard_map::{Change, Ledger, Segment};
+    use hotshard_map::{Applicant, Change, Extent, Ledger, MemberState, Segment, Server};
 
     use super::*;
     use crate::Config;
 
-    #[test]
-    fn no_other_stream_fills_the_segment_that_an_absent_ledger_holds() {
-        let (mut ctx, mut segments) = (Context::new(Config::for_tests()), Segments::default());
+    fn with_an_absent_ledger() -> Context {
+        let mut ctx = Context::new(Config::for_tests());
         ctx.map.settings.segment_bytes = 1 << 20;
         let (prefixes, since, has_past, stored) = Default::default();
         ctx.map.feed.ledgers.insert(
             LedgerId(1),
             Ledger { prefixes, node: Incarnation(9), since, has_past, stored },
         );
+        ctx
+    }
+
+    #[test]
+    fn the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server() {
+        let (mut ctx, mut segments) = (with_an_absent_ledger(), Segments::default());
+        let servers = [1, 2, 3].map(ServerId);
+        for id in servers {
+            let (address, incarnation, swept, berth) = Default::default();
+            let (region_bytes, up, draining) = (1 << 30, true, false);
+            let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
+            ctx.map.servers.insert(id, row);
+        }
+        let (address, seat, trim, allocations, rack) = Default::default();
+        let (applicant, state) =
+            (Applicant { nonce: 0, address, index_budget: 1 }, MemberState::Active);
+        ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations, rack });
+        for round in 0..4 {
+            segments.stale = true;
+            segments.replenish(&mut ctx, true);
+            let Some(Proposal::Allocate { avoid, .. }) = ctx.proposals.pop() else { break };
+            for avoided in avoid {
+                let others = servers.into_iter().filter(|it| Some(*it) != avoided).take(2);
+                let replicas = others.map(|server| Extent { server, offset: 0 }).collect();
+                let row =
+                    Segment { born: MapVersion(0), replicas, state: SegmentState::Open(ctx.me) };
+                let id = SegmentId(segments.open.len() as _);
+                ctx.map.change(Change::Segment(id, Some(row)));
+                segments.follow(&ctx, id);
+            }
+            segments.open.iter_mut().for_each(|open| open.first_footers = None);
+            segments.open[0].stream = Some(Stream::Feed);
+            ctx.map.members.get_mut(&ctx.me).unwrap().allocations = round + 1;
+        }
+        assert!(!segments.stale, "it goes on asking");
+        for (server, is_feed) in servers.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let mut own =
+                segments.open.iter().filter(|it| (it.stream == Some(Stream::Feed)) == is_feed);
+            assert!(own.any(|it| !it.is_on(server)), "{server}, {is_feed}");
+        }
+    }
+
+    #[test]
+    fn no_other_stream_fills_the_segment_that_an_absent_ledger_holds() {
+        let (mut ctx, mut segments) = (with_an_absent_ledger(), Segments::default());
         for id in [0, 1].map(SegmentId) {
             let row = Segment {
                 born: MapVersion(0),
