@@ -346,6 +346,9 @@ pub enum Condition {
     Absent,
     Present,
     Equals(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Like `Always`, for a value from before a loss. A key that waits for a restore refuses it.
+    #[doc(hidden)]
+    Unguarded,
 }
 
 /// When a key expires.

@@ -31,3 +31,9 @@ Commit 74cf025f refused all deletes until the restore had ended. That kept erasu
 An id for each write of `--replace` was dropped on paper: a pause or a second run can outlast any id.
 
 An independent test of commit 66ac4412 paused a restore before its run began, and resumed it after another had ended. It reopened the keys, and brought 100 deleted ones back. A run now begins only if the guard and the runs of its keys are as the command saw them, which `a_late_beginning_reopens_nothing` checks.
+
+## Still open: the pool outlives all stewards (2027-01-10)
+
+An independent test of the ledger stopped it, deleted budgets, and killed all nodes at once. The pool lost power up to 5 s later, and `restore` brought the budgets back, though it counted them as doubtful.
+Only a steward that lives tells the map that a dead one's pages have aged. The coordinators could do so from their probes, which was not tried. `restore` would then also refuse a ledger that died together with the nodes and missed nothing.
+`a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards` in `crates/cli/tests/operations/ledger/last_changes.rs` is expected to fail.

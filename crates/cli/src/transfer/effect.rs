@@ -11,9 +11,14 @@ use crate::files::Row;
 /// How far a steward's clock may be ahead of the load's before its expiry times are taken for a client's.
 const AHEAD_MILLIS: u64 = 1000;
 
-pub fn write(row: &Row, if_absent: bool) -> Write {
+/// An old row is from before a loss, so no ledger may take it for news.
+pub fn write(row: &Row, if_absent: bool, is_old: bool) -> Write {
     let Row { kind, ref value, expiry, .. } = *row;
-    let condition = if if_absent { Condition::Absent } else { Condition::Always };
+    let condition = match is_old {
+        _ if if_absent => Condition::Absent,
+        true => Condition::Unguarded,
+        false => Condition::Always,
+    };
     let put = |return_old| Write::Put {
         value: value.to_vec(),
         condition: condition.clone(),

@@ -4,10 +4,11 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hotshard_client::{Expiry, Fields, Kind};
+use hotshard_client::{Expiry, Fields, Kind, Store};
+use hotshard_format::ids::MapVersion;
 
 use super::backup::kept_beside;
 use super::census::{Census, Fate};
@@ -29,6 +30,7 @@ const QUEUED_BATCHES: usize = 16;
 const PACE_STEPS: u64 = 1000;
 /// At most what a key takes in one replica besides its row: a record's head, an entry in the log, and a slot.
 const KEY_OVERHEAD: u64 = 160;
+const LOOK_FOR_LEDGERS: Duration = Duration::from_millis(100);
 const PREVIEW_ROWS: u64 = 10;
 const PREVIEW_FIELDS: usize = 5;
 
@@ -146,7 +148,7 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
          `hotshard status`; after a loss, run `hotshard accept-loss` and any `hotshard restore` first"
     );
     // They would bring back what was spent or erased since, and the ledger would take that for news.
-    let restorable = if args.ledger_keys { &[] } else { &outset.status.restorable_prefixes[..] };
+    let restorable = &outset.status.restorable_prefixes;
     let (spared, in_doubt, mut left_out) = (Spared::default(), InDoubt::default(), 0);
     let live = match args.overwrite || args.reading.as_written {
         _ if args.if_absent => Live::Keep,
@@ -163,16 +165,24 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         }
         let mut dealer = Dealer { feeders, pace: args.rate.map(Pace::new) };
         let go_on = || (!stop.is_requested()).then_some(()).context("interrupted");
+        let mut lookout =
+            Lookout { store: &guests.0[0], since: outset.status.map_version, looked: None };
         let dealt = source.read("loading", |file, number, row| {
             go_on()?;
-            let is_restorable = row.predates(outset.status.era)
-                && restorable.iter().any(|it| row.key.starts_with(it.as_bytes()));
+            let is_old = !args.ledger_keys && row.predates(outset.status.era);
+            if is_old {
+                lookout.meet_old_row()?;
+            }
+            let is_restorable =
+                is_old && restorable.iter().any(|it| row.key.starts_with(it.as_bytes()));
             left_out += u64::from(is_restorable);
-            if is_restorable { Ok(()) } else { dealer.deal(file, number, row) }
+            if is_restorable { Ok(()) } else { dealer.deal(file, number, row, is_old) }
         });
-        let flushed = dealer.flush();
+        let flushed = lookout.look().and_then(|()| dealer.flush());
         drop(dealer);
-        let counts = join_all(streams).context("the file is only partly loaded")?;
+        let counts = join_all(streams);
+        lookout.look()?;
+        let counts = counts.context("the file is only partly loaded")?;
         let count = source.progress.rows;
         // The signal may have ended the program that writes the input, which then only seems whole.
         dealt
@@ -203,6 +213,36 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
     Ok(source.summary(counts))
 }
 
+/// Notices that keys have come to wait for a restore, as when a ledger joins a new cluster. Their stewards refuse
+/// old rows only until that has ended.
+struct Lookout<'a> {
+    store: &'a Store,
+    since: MapVersion,
+    /// When it last looked for an old row's sake.
+    looked: Option<Instant>,
+}
+
+impl Lookout<'_> {
+    fn meet_old_row(&mut self) -> Result<()> {
+        if self.looked.is_some_and(|at| at.elapsed() < LOOK_FOR_LEDGERS) {
+            return Ok(());
+        }
+        self.looked = Some(Instant::now());
+        self.look()
+    }
+
+    fn look(&self) -> Result<()> {
+        let guarded =
+            self.looked.and_then(|_| self.store.with_map(|map| map.feed.restores.guarded));
+        ensure!(
+            guarded <= Some(self.since),
+            "the dump is only partly loaded, since a ledger's keys have come to wait for a restore; run \
+             `hotshard restore`, and then this again"
+        );
+        Ok(())
+    }
+}
+
 /// Gives each row to the stream that its key belongs to, which keeps a key's rows in order.
 struct Dealer {
     feeders: Vec<Feeder>,
@@ -224,10 +264,10 @@ impl Feeder {
 }
 
 impl Dealer {
-    fn deal(&mut self, file: usize, number: u64, row: &Row) -> Result<()> {
+    fn deal(&mut self, file: usize, number: u64, row: &Row, is_old: bool) -> Result<()> {
         let (hash, count) = (Census::hash(&row.key), self.feeders.len());
         let feeder = &mut self.feeders[(hash >> 32) as usize % count];
-        feeder.batch.push(hash, file, row);
+        feeder.batch.push(hash, file, row, is_old);
         if feeder.batch.weight() >= BATCH_BYTES {
             feeder.flush()?;
         }

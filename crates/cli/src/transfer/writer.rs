@@ -51,13 +51,14 @@ struct Head {
     merges: bool,
     gaps: Option<Gaps>,
     file: usize,
+    is_old: bool,
 }
 
 impl Batch {
-    pub fn push(&mut self, hash: u64, file: usize, row: &Row) {
+    pub fn push(&mut self, hash: u64, file: usize, row: &Row, is_old: bool) {
         let bounds = row.append_to(&mut self.bytes).map(|at| at as u32);
         let &Row { kind, expiry, merges, gaps, .. } = row;
-        self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file });
+        self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file, is_old });
     }
 
     pub fn weight(&self) -> usize {
@@ -335,9 +336,10 @@ impl Flight {
 
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
         let row = self.held.row();
+        let is_old = self.held.batch.rows[self.held.index as usize].is_old;
         let write = match self.reads(live) {
             true => Write::Inspect,
-            false => effect::write(&row, matches!(live, Live::Keep)),
+            false => effect::write(&row, matches!(live, Live::Keep), is_old),
         };
         let job = Job::BulkWrite { key: row.key.to_vec(), write, patience: REQUEST_LIMIT };
         pipeline.submit(hash, job, REQUEST_LIMIT);

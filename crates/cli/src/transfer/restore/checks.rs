@@ -4,12 +4,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hotshard_client::{REQUEST_LIMIT, Store};
+use hotshard_client::{Kind, REQUEST_LIMIT, Store, UnixMillis};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
 use hotshard_map::{Guard, Map};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Args;
 use crate::transfer::summary::plural;
@@ -162,13 +162,13 @@ impl Checks<'_> {
         Ok(count)
     }
 
-    /// The ledger's keys that the cluster has, each with a hash of its value.
+    /// The ledger's keys that the cluster has, each with a hash of what it holds.
     pub fn live_keys(&self, saved: &Saved) -> Result<FxHashMap<Vec<u8>, u64>> {
         let (mut pages, mut live) = (Pages::new(self.store.status().shards), FxHashMap::default());
         let mut advanced = Instant::now();
         while !pages.are_read() {
             if pages.read(self.store, &saved.selection, |it| {
-                _ = live.insert(it.key, xxh3_64(&it.value))
+                _ = live.insert(it.key, digest(it.kind, &it.value, it.expires))
             }) {
                 advanced = Instant::now();
             } else {
@@ -190,7 +190,9 @@ impl Checks<'_> {
             thread::sleep(Duration::from_secs(1));
             Saved::open(&self.args.data)?.each_value(self.present, |key, last| {
                 if let (Last::Earlier(value), Some(hash)) = (last, live.get(key)) {
-                    rivals += u64::from(value.is_none_or(|it| xxh3_64(&it.bytes) != *hash));
+                    rivals += u64::from(
+                        value.is_none_or(|it| digest(it.kind, &it.bytes, it.expires) != *hash),
+                    );
                 }
             })?;
         }
@@ -202,6 +204,10 @@ impl Checks<'_> {
         );
         Ok(())
     }
+}
+
+fn digest(kind: Kind, value: &[u8], expires: Option<UnixMillis>) -> u64 {
+    xxh3_64_with_seed(value, expires.map_or(0, |at| at.0) << 1 | u64::from(kind == Kind::Hash))
 }
 
 fn complaint(readiness: Readiness) -> String {

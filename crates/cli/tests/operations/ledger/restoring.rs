@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::Instant;
 
 use hotshard_client::REQUEST_LIMIT;
@@ -297,6 +298,48 @@ fn what_a_new_cluster_got_before_it_knew_of_the_ledger_is_only_replaced() {
 }
 
 #[test]
+fn a_new_cluster_that_has_another_expiry_time_has_another_value() {
+    let timed = |nth| format!("SET budget:{nth} 5 PXAT 4000000000000");
+    let new = new_cluster_after(&["SET budget:0 5", &timed(1), &timed(2)]);
+    write(&new, &[&timed(0), "SET budget:1 5", &timed(2)]);
+    fails(&mut new.command("restore old"), "other values for 2 keys");
+}
+
+#[test]
+fn a_ledger_that_joins_during_the_load_of_an_old_dump_keeps_its_values() {
+    const KEYS: usize = 20_000;
+    let old = with_ledger();
+    let set_all = |value| {
+        old.write_rows("budgets.csv", "budget:", KEYS, value);
+        succeeds(&mut old.command("load budgets.csv"));
+    };
+    set_all("1000");
+    succeeds(&mut old.command("dump old.dump"));
+    set_all("100");
+    settle(&old);
+    let Local { cluster, dir } = old;
+    drop(cluster);
+
+    let (new, folder) = (Local::start(), dir.path().join("ledger-0"));
+    let keys = Vec::from_iter((0..KEYS).map(|nth| format!("budget:{nth}")));
+    let count = |value| {
+        let read = |some: &[String]| -> Vec<Option<i64>> {
+            ask(&mut new.redis(0), &format!("MGET {}", some.join(" ")))
+        };
+        keys.chunks(4000).flat_map(read).filter(|it| *it == Some(value)).count()
+    };
+    let mut command = new.command("load --rate 200");
+    let mut load = Running::start(command.arg(dir.path().join("old.dump")));
+    eventually("the load is under way", || count(1000) > 0);
+    let mut command = new.command("ledger --prefix budget: user:");
+    let _ledger = Running::start(command.arg("--data").arg(&folder));
+    eventually("the load stops", || load.0.try_wait().unwrap().is_some());
+    assert!(!load.0.wait().unwrap().success());
+    succeeds(new.command("restore --replace").arg(&folder));
+    assert_eq!(count(100), KEYS);
+}
+
+#[test]
 fn a_second_ledger_adds_no_ids_to_the_first_ones_balance() {
     let spend = "HS.SPEND budget:0 300 bid";
     let Local { cluster, dir: ahead } = new_cluster_after(&["SET budget:0 1000", spend]);
@@ -346,6 +389,22 @@ fn a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_foun
     fails(&mut local.command("restore empty --replace"), "may be out of date");
     succeeds(&mut local.command("restore good --replace"));
     assert_eq!(keys(), [Some(100), None, Some(7)]);
+}
+
+#[test]
+fn a_ledger_can_replace_the_restore_of_its_own_backup() {
+    let mut local = with_dead_ledger();
+    succeeds(Command::new("cp").args(["-a", "ledger-0", "backup"]).current_dir(&local.dir));
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    write(&local, &["DECRBY budget:0 900"]);
+    settle(&local);
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore backup --stale"));
+    assert_eq!(budgets(&local), [Some(1000)]);
+    settle(&local);
+    fails(&mut local.command("restore ledger-0"), "another ledger's values");
+    succeeds(&mut local.command("restore ledger-0 --replace"));
+    assert_eq!(budgets(&local), [Some(100)]);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use hotshard_format::feed::Op;
 use hotshard_format::time::Uptime;
-use hotshard_format::write::{Error, Outcome, Restoring, Write};
+use hotshard_format::write::{Condition, Error, Outcome, Restoring, Write};
 use hotshard_map::{Guard, Run};
 
 use super::{Recent, lost_until, remember_until};
@@ -50,6 +50,7 @@ pub fn under_guard<'a>(
     let is_whole = |step: &Write| is_blind(step) || *step == Write::Delete { return_old: false };
     let mut changes = write.steps().iter().filter(|step| !step.only_reads());
     let is_allowed = match guard {
+        _ if write.steps().iter().any(is_from_before_loss) => false,
         Guard::Lost => state.known.is_some() || changes.next().is_some_and(is_whole),
         Guard::Foreign => changes.all(is_whole),
         Guard::Replaced => false,
@@ -57,6 +58,14 @@ pub fn under_guard<'a>(
     let outcome = if is_allowed { apply(state, write)? } else { return Err(Error::DataLoss) };
     state.changed |= state.known.replace(remember_until(ctx)).is_none();
     Ok(outcome)
+}
+
+fn is_from_before_loss(step: &Write) -> bool {
+    matches!(
+        step,
+        Write::Put { condition: Condition::Unguarded, .. }
+            | Write::PutHash { condition: Condition::Unguarded, .. }
+    )
 }
 
 /// The list has the key's ids, and at its end perhaps the value.

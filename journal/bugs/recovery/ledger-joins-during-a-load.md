@@ -1,0 +1,31 @@
+# A ledger that joined during the load of an old dump lost its values
+
+Date: 2027-01-10
+
+Found by an independent test of the ledger.
+
+## How it showed
+
+In a new cluster, a ledger joined while an old dump was being loaded. `load` and `restore --replace` succeeded, and 197 of 200 budgets had the dump's values. The ledger had overwritten its own.
+If the load ended first and only expiry times had changed since the dump, `restore` kept the old times and did not complain.
+
+## The cause
+
+`load` asked once, at its start, which keys to leave out. A guarded key takes a plain put, and its ledger takes that for news. The check for other values compared only their bytes.
+
+## What was not enough
+
+At first `load` only looked at the map every 10 ms, and stopped. The rows that were under way still made 8 of 200 budgets wrong.
+
+## The fix
+
+`load` sends a row from before the present era with a condition of its own, which a guarded key refuses. It still watches the map, so that it does not go on after the restore has ended.
+The check for other values covers the kind and the expiry time.
+
+## The test
+
+`a_ledger_that_joins_during_the_load_of_an_old_dump_keeps_its_values` and `a_new_cluster_that_has_another_expiry_time_has_another_value` in `crates/cli/tests/operations/ledger/restoring.rs`.
+
+## The cost
+
+Such a load must be run again. `Condition` has one more variant, which is hidden from the library's documentation.
