@@ -20,6 +20,7 @@
 //! A cluster's first start is no special case: every answer is an empty log.
 
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, less_drift};
@@ -57,13 +58,16 @@ enum Basis {
 }
 
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
-pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
+pub async fn ask_the_others(shared: &Shared, folder: &Path, vouched: bool) -> io::Result<()> {
     let left = HostStamp::read(shared.seat, shared.log.notes().cluster);
     let basis = tokio::select! {
         basis = wait_for_answers(shared, vouched) => basis,
         asked = ask_the_pool(shared, left) => asked.map(|()| Basis::Pool)?,
     };
-    HostStamp::discard(shared.seat);
+    match left {
+        Some(left) => keep_on_host(shared, folder, left)?,
+        None => HostStamp::void(shared.seat, folder)?,
+    }
     let (term, mut floor) = newest(shared);
     let (cluster, accounts) = accounts(shared);
     let arrivals = Arrivals::of(&accounts, shared.roster.voters());
@@ -114,13 +118,18 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
         .log
         .stored()
         .join(Stamp { last: position(*shared.floor.lock()), ..Stamp::default() });
-    match HostStamp::create(shared.seat, shared.log.notes().cluster, bound) {
-        Ok(host) => shared.log.stamp_in(host)?,
+    keep_on_host(shared, folder, bound)
+}
+
+/// From now on, the host's stamp covers `bound` and all that is stored, or there is none.
+fn keep_on_host(shared: &Shared, folder: &Path, bound: Stamp) -> io::Result<()> {
+    match HostStamp::create(shared.seat, folder, shared.log.notes().cluster, bound) {
+        Ok(host) => shared.log.stamp_in(host),
         Err(error) => {
-            tracing::warn!(%error, "cannot keep a stamp on this host, so a restart will need the pool or all the others")
+            tracing::warn!(%error, "cannot keep a stamp on this host, so a restart will need the pool or all the others");
+            HostStamp::void(shared.seat, folder)
         }
     }
-    Ok(())
 }
 
 /// Stores the cluster's id, and takes in the answers, which an empty folder could not before.
@@ -258,10 +267,13 @@ async fn pool_shows_no_more(shared: &Shared, left: Option<Stamp>) -> bool {
     let may_go_by_host = seat::is_heir(shared)
         && has_run_on.count() >= usize::from(shared.roster.voters() / 2)
         && lineups.iter().any(|it| it.pool.listed > 0);
+    // An entry that all the others had stored may be in none of the servers that answer.
+    let is_stale = left.is_some_and(|it| it.last > *reached.end());
     let left = left.filter(|_| may_go_by_host && !round.is_decisive);
     let stamp = round.stamp.join(left.unwrap_or_default());
     (round.is_decisive || left.is_some())
         && reached.contains(&stamp.last)
+        && !is_stale
         && lineups.iter().any(|it| it.era >= stamp.era)
         && !lineups.iter().any(|it| it.takeover.is_pending())
         && is_in_place_with_majority(shared)

@@ -159,7 +159,8 @@ async fn take_part(
     machine: Machine,
     queue: mpsc::Receiver<desk::Event>,
 ) -> Result<End, Error> {
-    restart::ask_the_others(shared, config.vouch).await?;
+    restart::ask_the_others(shared, &config.data, config.vouch).await?;
+    stamps::sweep(shared.seat, &config.data);
     let state = machine.state().clone();
     let network = Network::new(shared.clone());
     let raft = Raft::new(config.id, raft::config().into(), network, shared.log.clone(), machine)

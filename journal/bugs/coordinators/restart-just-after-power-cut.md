@@ -39,6 +39,6 @@ The case `restart_just_after_power_cut` failed in every run, and now holds.
 
 ## What it cost, and what is left
 
-- Each sync is followed by one write of 40 bytes to memory, and a file stays on the host until it reboots. The packaged unit has a runtime directory for it, which was not tried under systemd.
-- A run as another user, or with another directory, leaves the earlier stamp behind. A later run could go by that, if it is also given a folder from before.
+- Each sync is followed by one write of 40 bytes to memory. The packaged unit has a runtime directory for the file.
+- The stamp had [three faults of its own](stale-stamp-on-the-host.md), which are fixed.
 - After a reboot, or in a new container, the host knows nothing. All that is left to read is then the same as with an older copy, so only the operator can say that the folder is whole. The case `reboot_just_after_power_cut` shows that wait.

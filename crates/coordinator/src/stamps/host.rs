@@ -2,7 +2,8 @@
 //!
 //! A folder may have been put back from an older copy, but the host's memory has not. So a run keeps a
 //! [`Stamp`] there, which bounds all that it or its predecessors have voted for or acknowledged. It lasts as long
-//! as the [`Seat`] that it is named after. Without one, an heir has only the pool and the others to go by.
+//! as the [`Seat`] that it is named after, and counts while the seat's [mark] names it. Without one, an heir has
+//! only the pool and the others to go by.
 
 use std::env;
 use std::fs::{self, File};
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use hotshard_map::StampWords;
 
-use super::Stamp;
+use super::{Stamp, mark};
 use crate::seat::Seat;
 
 pub struct HostStamp {
@@ -22,31 +23,50 @@ pub struct HostStamp {
 
 /// When a unit with a dynamic user stops, systemd removes what that has in `/dev/shm`.
 fn path(seat: Seat) -> PathBuf {
-    let folder = env::var_os("RUNTIME_DIRECTORY").unwrap_or("/dev/shm".into());
-    Path::new(&folder).join(format!("hotshard-coordinator-{seat}"))
+    let folder = env::var_os("RUNTIME_DIRECTORY").unwrap_or(mark::SHARED_MEMORY.into());
+    Path::new(&folder).join(format!("{}{seat}", mark::PREFIX))
+}
+
+/// The file's words, which are a cluster, a stamp and a serial, if it is this user's and the seat's last.
+fn load(seat: Seat) -> Option<[u64; 7]> {
+    let found = fs::symlink_metadata(path(seat)).ok()?;
+    (found.is_file() && found.uid() == fs::metadata("/proc/self").ok()?.uid()).then_some(())?;
+    let mut words = [[0; 8]; 7];
+    File::open(path(seat)).ok()?.read_exact(words.as_flattened_mut()).ok()?;
+    Some(words.map(u64::from_le_bytes)).filter(|[.., serial]| mark::serial(seat) == Some(*serial))
 }
 
 impl HostStamp {
     /// What the last run in the seat left, if that was this user's and this cluster's.
     pub fn read(seat: Seat, cluster: u64) -> Option<Stamp> {
-        let found = fs::symlink_metadata(path(seat)).ok()?;
-        (found.is_file() && found.uid() == fs::metadata("/proc/self").ok()?.uid()).then_some(())?;
-        let mut words = [[0; 8]; 6];
-        File::open(path(seat)).ok()?.read_exact(words.as_flattened_mut()).ok()?;
-        let [of, stamp @ ..] = words.map(u64::from_le_bytes);
+        let [of, stamp @ .., _] = load(seat)?;
         Stamp::decode(stamp).filter(|it| of == cluster && *it != Stamp::default())
     }
 
-    /// A run does this before it takes part, or its heir would go by a bound that leaves it out.
-    pub fn discard(seat: Seat) {
-        fs::remove_file(path(seat)).ok();
+    /// A run that keeps no stamp does this, or its heir would go by a bound that leaves it out.
+    pub fn void(seat: Seat, folder: &Path) -> io::Result<()> {
+        let serial = rand::random();
+        match mark::write(seat, serial, folder) {
+            Err(error) if mark::serial(seat).is_some_and(|it| it != serial) => {
+                let why = format!("cannot overwrite an earlier run's mark in /dev/shm: {error}");
+                Err(io::Error::new(error.kind(), why))
+            }
+            _ => Ok(()),
+        }
     }
 
-    pub fn create(seat: Seat, cluster: u64, holds: Stamp) -> io::Result<Self> {
-        let file = File::options().write(true).create_new(true).mode(0o600).open(path(seat))?;
+    /// Takes the place of the seat's last stamp. If this run can see that, there is no moment without one.
+    pub fn create(seat: Seat, folder: &Path, cluster: u64, holds: Stamp) -> io::Result<Self> {
+        let serial = load(seat).map_or_else(rand::random, |[.., serial]| serial);
+        mark::write(seat, serial, folder)?;
+        let draft = path(seat).with_extension("new");
+        fs::remove_file(&draft).ok();
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         let mut created = Self { file, holds };
         created.name_cluster(cluster)?;
-        created.raise(holds).map(|()| created)
+        created.raise(holds)?;
+        created.file.write_all_at(&serial.to_le_bytes(), 8 + size_of::<StampWords>() as u64)?;
+        fs::rename(draft, path(seat)).map(|()| created)
     }
 
     /// A cluster's first runs learn its id only after they have started.

@@ -9,6 +9,7 @@
 //! with a later era than the writer's covers nothing, so those predecessors then decide no more.
 
 mod host;
+mod mark;
 mod stamp;
 mod visit;
 
@@ -30,6 +31,7 @@ use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
 pub use host::HostStamp;
+pub use mark::sweep;
 pub use stamp::{ANY_ENTRY, Position, Stamp, position};
 pub use visit::{Round, visit_all};
 
@@ -134,7 +136,7 @@ impl Stamps {
         self.known.send_modify(|known| known.servers.entry(server).or_default().is_gone = true);
     }
 
-    fn pool_covers(&self, pool: &Pool, stamp: Stamp) -> bool {
+    pub fn pool_covers(&self, pool: &Pool, stamp: Stamp) -> bool {
         let servers = pool.servers.iter().map(|(_, server)| self.server(*server));
         servers.filter(|it| it.is_gone || it.holds.covers(stamp)).count() * 2 >= pool.servers.len()
     }

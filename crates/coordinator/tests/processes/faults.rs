@@ -6,7 +6,7 @@ use std::ffi::c_int;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use libc::{sockaddr, sockaddr_in, socklen_t};
@@ -63,6 +63,12 @@ impl Group {
 extern "C" fn fdatasync(file: c_int) -> c_int {
     while holds("hung") {
         sleep(Duration::from_millis(20));
+    }
+    if holds("hung-once-open") && thread::current().name() == Some("hotshard-disk") {
+        fs::write(FOLDER.get().unwrap().with_extension("stalled"), "").unwrap();
+        while holds("hung-once-open") {
+            sleep(Duration::from_millis(20));
+        }
     }
     if holds("slow") {
         sleep(Duration::from_millis(300));

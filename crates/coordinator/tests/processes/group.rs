@@ -42,6 +42,11 @@ impl Launch {
     }
 
     pub fn spawn(&self) -> Process {
+        self.spawn_with(None)
+    }
+
+    /// With the directory that systemd would give it.
+    pub fn spawn_with(&self, runtime_directory: Option<&Path>) -> Process {
         let log =
             fs::File::options().create(true).append(true).open(self.data.with_extension("log"));
         let _forking = FORKING.lock();
@@ -49,6 +54,7 @@ impl Launch {
             .args(["--exact", "group::coordinator_process", "--ignored", "--nocapture"])
             .env(VARIABLE, serde_json::to_string(self).unwrap())
             .env("MIMALLOC_PURGE_DELAY", "-1")
+            .envs(runtime_directory.map(|it| ("RUNTIME_DIRECTORY", it)))
             .process_group(0)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -1,6 +1,7 @@
 //! The pool as a witness: of restarts while a coordinator is away, and of takeovers.
 
 mod blind;
+mod host;
 mod seats;
 mod witnesses;
 
