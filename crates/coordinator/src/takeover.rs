@@ -3,7 +3,8 @@
 //! The coordinators that they replace may still run, and may have decided things that no survivor knows.
 //! The pool's [stamps](crate::stamps) show that. One swap in each server both checks that its stamp is not
 //! past the newcomers' log and raises the era, after which the old ones can decide no more. So one side
-//! goes on, and it is the old one if that has moved on.
+//! goes on, and it is the old one if that has moved on. Unless a coordinator [remains](crate::seat::one_remains),
+//! the old ones may have gone on with any one server, so every server is read before the first is marked.
 //!
 //! This comes before Raft starts, so that a refusal leaves every log as it was. Only if the pool is out of
 //! reach does it come later, since the log may be needed to say where the pool is or to give servers up.
@@ -91,7 +92,7 @@ async fn visit(shared: &Shared, raise: Raise, inherited: impl Fn() -> Position) 
     let has_reached = if shared.log.takeover().is_pending() {
         round.outweighs_the_rest
     } else {
-        round.is_majority
+        round.is_decisive
     };
     match (is_refused, has_reached) {
         (true, _) => Outcome::Refused,

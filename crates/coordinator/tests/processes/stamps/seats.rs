@@ -7,11 +7,13 @@ use std::{fs, thread};
 use hotshard_coordinator::Phase;
 use hotshard_coordinator::admin::Client;
 use hotshard_memory_server::Running;
+use hotshard_wire::region;
+use hotshard_wire::verb::Verb;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use super::blind::{assert_no_node_is_served, cut, heal};
-use super::{come_to_rest, pause_at_rest, stay_asking};
+use super::{come_to_rest, pause_at_rest, read_stamp, run_verb, stay_asking};
 use crate::admin::memory_server;
 use crate::far::proxy;
 use crate::faults::refusal;
@@ -264,6 +266,46 @@ fn copies_behind_the_old_addresses_need_every_server_or_the_operators_word() {
 #[test]
 fn copies_at_new_addresses_need_every_server_or_the_operators_word() {
     start_copies_that_miss_one_server(true);
+}
+
+/// The originals go on after the copies are made. Only the server that the copies reach last shows that.
+fn start_copies_that_a_late_server_refuses(is_moved: bool) {
+    let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
+    let targets = Arc::new(Mutex::new(Vec::new()));
+    let (proxies, _servers) = form_behind_proxies(&mut old, 3, &targets, &mut witness);
+    let (late, early) = old.cluster.servers.split_at(1);
+    let signal = |signal| old.processes.iter().flatten().for_each(|it| it.signal(signal));
+    pause_at_rest(&old, |_, _| true);
+    (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
+    let stamps = Vec::from_iter(early.iter().map(|at| read_stamp(at).0));
+    signal(Signal::CONT);
+    witness.commit(&old);
+    pause_at_rest(&old, |_, _| true);
+    for (at, stamp) in early.iter().zip(&stamps) {
+        let words = stamp.encode().map(u64::to_le_bytes);
+        run_verb(at, Verb::Write { offset: region::ERA, bytes: words.as_flattened() });
+    }
+    cut(&new, &[0, 1, 2], late);
+    let listed = if is_moved { new.addresses.clone() } else { proxies };
+    start_behind(&mut new, &listed, &targets);
+    let says = |why| (0..3).all(|id| new.view(id).status.problems.concat().contains(why));
+    new.leader();
+    eventually("they wait for it", || says("read and mark").then_some(()));
+    thread::sleep(A_WHILE);
+    heal(&new, &[0, 1, 2], late);
+    assert_no_node_is_served(&new, "went on beyond");
+    let era = read_stamp(&late[0]).0.era;
+    assert!(early.iter().all(|at| read_stamp(at).0.era <= era), "the originals are shut out");
+}
+
+#[test]
+fn copies_behind_the_old_addresses_are_refused_by_the_last_server_to_answer() {
+    start_copies_that_a_late_server_refuses(false);
+}
+
+#[test]
+fn copies_at_new_addresses_are_refused_by_the_last_server_to_answer() {
+    start_copies_that_a_late_server_refuses(true);
 }
 
 /// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
