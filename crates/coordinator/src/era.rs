@@ -7,7 +7,8 @@
 //!
 //! - no server has shown it a later era than its own, and
 //! - within [`ASSURANCE`], either half of the servers have shown no later era, or one has and every
-//!   other coordinator has confirmed it. Nodes read them for a coordinator that is cut from the pool.
+//!   other coordinator has confirmed it, none having restarted or moved since half were last read.
+//!   Nodes read them for a coordinator that is cut from the pool.
 //!
 //! The others' word alone is not enough for a lease, since copies of all their folders may run
 //! elsewhere. It is enough to keep the members and send them the map, so that no index is lost.
@@ -31,7 +32,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::lineup::Pool;
-use crate::peer::Account;
+use crate::peer::{Account, Peer};
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp};
 use crate::{Phase, seat, takeover};
@@ -43,7 +44,7 @@ pub const LAST_LEASES: Duration = ASSURANCE.saturating_add(LEASE);
 const PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
 
-pub const NO_LEASES: &str = "no memory server answers, so it cannot tell whether it has been \
+pub const NO_LEASES: &str = "too few memory servers answer, so it cannot tell whether it has been \
     replaced; bring one back, or restart or remove those that are gone";
 
 /// Why a coordinator serves no node.
@@ -198,9 +199,20 @@ fn is_recent(assured: Option<Moment>, now: Moment) -> bool {
 
 /// Whether the pool itself has lately shown that nobody has taken over, which every lease needs.
 pub fn may_grant(shared: &Shared, now: Moment) -> bool {
-    let known = shared.era.known.lock();
-    let assured = known.visited.max(known.touched).max(shared.roster.assured_by_pool());
-    !known.has_pool() || is_recent(assured, now)
+    let (has_pool, visited, touched) = {
+        let known = shared.era.known.lock();
+        (known.has_pool(), known.visited, known.touched)
+    };
+    !has_pool
+        || is_recent(visited.max(shared.roster.assured_by_pool()), now)
+        || is_recent(touched, now) && no_seat_was_free(shared, visited)
+}
+
+/// Whether no copy of a folder can have passed for an heir, unseen by those who read half of the servers at
+/// `visited`. With an heir among them, copies need not mark the one server that is still read here.
+fn no_seat_was_free(shared: &Shared, visited: Option<Moment>) -> bool {
+    let has_run_on = |peer: &Peer| peer.introduced.is_some() && peer.introduced <= visited;
+    shared.roster.others().iter().all(has_run_on) && seat::claims_are_marked(shared)
 }
 
 /// Whether these coordinators could go on without the word of all the others.

@@ -93,6 +93,13 @@ pub fn one_remains(shared: &Shared) -> bool {
     shared.predates_claims || all.iter().any(remains)
 }
 
+/// Whether half of the servers have an era that no folder from before any of the claims has.
+pub fn claims_are_marked(shared: &Shared) -> bool {
+    let Lineup { claims, pool, era, .. } = shared.log.notes().lineup;
+    claims.values().all(|it| it.has_era)
+        && shared.stamps.pool_covers(&pool, Stamp { era, ..Stamp::default() })
+}
+
 /// From now on, a later claim to this id ends this run.
 pub fn take(shared: &Shared) {
     shared.is_seated.store(true, Relaxed);
