@@ -22,4 +22,4 @@ Every step of 50 ms or more counts against writes and at the Redis port. Only th
 
 ## The cost
 
-If a clock really gains that much while it is not heard, the node treats the gain as a pause once.
+If a clock really gains that much while it is not heard, the node treats the gain as a pause once, [unless it has heard two servers meanwhile](returning-clock-looks-like-a-freeze.md).

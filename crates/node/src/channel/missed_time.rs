@@ -32,6 +32,8 @@ const LEAST_STEP: Duration = Duration::from_millis(5);
 const WATCH: Duration = Duration::from_millis(70);
 /// Drift alone adds up to less than this between two readings.
 const FREEZE: Duration = Duration::from_millis(50);
+/// How long a write waits for a second server's clock, since the first may have been frozen with this node.
+const SECOND_OPINION: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
@@ -47,6 +49,8 @@ struct Lead {
     /// When its first reading came, and when its last was asked for.
     first: Moment,
     last: Moment,
+    /// It has begun anew after an absence, so only the other servers can show a freeze before `first`.
+    is_back: bool,
 }
 
 /// What a reading has shown, if that is more than the drift of a moment.
@@ -68,6 +72,9 @@ pub struct MissedTime {
     /// When the latest reading was asked for, of any witness that counts and of a memory server that does.
     shown: Moment,
     shown_by_pool: Moment,
+    /// The server of that reading, and when the latest of any other was asked for.
+    latest_server: Option<ServerId>,
+    shown_by_two: Moment,
     /// The last step, on the boot clock.
     stepped: Moment,
     /// The steps within [`FINAL_AFTER`] of that, each with the total before it.
@@ -101,14 +108,17 @@ impl MissedTime {
         self.freezes.iter().filter(|(known, _)| *known >= made).map(|(_, length)| *length).sum()
     }
 
-    /// Whether every freeze up to `moment` has been noticed, even one that took the coordinators too.
-    /// If not, the servers' clocks are soon read.
+    /// Whether every freeze up to `moment` has been noticed, even one that took the coordinators and a
+    /// memory server too. If not, the servers' clocks are soon read.
     #[inline]
-    pub fn check_until(&mut self, moment: Moment) -> bool {
+    pub fn check_until(&mut self, moment: Moment, now: Moment) -> bool {
         if self.watched < moment {
             self.watching = Every::default();
         }
+        let needs_no_second =
+            || self.shown_by_pool() == Moment::NEVER || now - moment >= SECOND_OPINION;
         moment <= self.known_until().min(self.shown_by_pool())
+            && (moment <= self.shown_by_two || needs_no_second())
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -130,7 +140,7 @@ impl MissedTime {
 
     fn counts(&self, witness: Witness, now: Moment) -> bool {
         self.leads.get(&witness).is_some_and(|lead| {
-            lead.first <= self.shown
+            lead.first <= if lead.is_back { self.shown_by_pool } else { self.shown }
                 || lead.first + REQUEST_LIMIT <= now
                 || self.began.is_some_and(|began| lead.first <= began + 2 * WATCH)
         })
@@ -168,9 +178,7 @@ impl MissedTime {
     ) -> Option<Stop> {
         if clock == Moment::default() || !upheld(Rule::MissedTime) {
             // It is of no use to wait for this server's clock.
-            if let Witness::Server(_) = witness {
-                self.shown_by_pool = self.shown_by_pool.max(asked);
-            }
+            self.note_shown_by_pool(witness, asked);
             return None;
         }
         self.began.get_or_insert(now);
@@ -180,11 +188,18 @@ impl MissedTime {
             self.leads
                 .retain(|it, _| !matches!(it, Witness::Coordinator(other, _) if *other == id));
         }
-        let first = Lead { bearing: None, clock, first: now, last: asked };
+        let first = Lead { bearing: None, clock, first: now, last: asked, is_back: false };
         let lead = self.leads.entry(witness).or_insert(first);
         let since = std::mem::replace(&mut lead.last, asked);
-        let missed =
+        let mut missed =
             lead.bearing.map_or(Duration::ZERO, |it| it.time_at(clock) - (now + self.total));
+        let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
+        // Two servers that were heard while it was away have shown every freeze, or will at their next reading.
+        let is_covered =
+            since + 2 * WATCH < self.shown_by_two && now < self.shown_by_two + 2 * WATCH;
+        if missed >= FREEZE && is_drift && is_covered {
+            (lead.bearing, lead.first, lead.is_back, missed) = (None, now, true, Duration::ZERO);
+        }
         lead.clock = clock;
         if asked > self.stepped {
             let later = Bearing::new(clock, [asked + self.total, now + self.total]);
@@ -197,17 +212,24 @@ impl MissedTime {
         }
         if self.counts(witness, now) {
             self.shown = self.shown.max(asked);
-            if let Witness::Server(_) = witness {
-                self.shown_by_pool = self.shown_by_pool.max(asked);
-            }
+            self.note_shown_by_pool(witness, asked);
         }
         if missed < FREEZE {
             return None;
         }
-        let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
         // What drift explains may be a freeze all the same, so only the wall clock is spared.
         self.freezes.push_back((Moment::NEVER, missed));
         Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
+    }
+
+    fn note_shown_by_pool(&mut self, witness: Witness, asked: Moment) {
+        let Witness::Server(server) = witness else { return };
+        if self.latest_server != Some(server) {
+            self.shown_by_two = self.shown_by_two.max(asked.min(self.shown_by_pool));
+        }
+        if asked >= self.shown_by_pool {
+            (self.latest_server, self.shown_by_pool) = (Some(server), asked);
+        }
     }
 
     /// Reads a server's clock ahead of a direct read, which rests on a lease.
@@ -295,9 +317,46 @@ mod tests {
         let mut missed = MissedTime::default();
         missed.heard(FIRST, at(100), [at(100), at(100)]);
         missed.heard(SECOND, at(200), [at(200), at(200)]);
-        assert!(!missed.check_until(at(150)));
+        let late = at(150) + SECOND_OPINION;
+        assert!(!missed.check_until(at(150), late));
         missed.heard(FIRST, at(210), [at(210), at(210)]);
-        assert!(missed.check_until(at(150)));
+        assert!(missed.check_until(at(150), late));
+    }
+
+    const OTHERS: [Witness; 2] = [Witness::Server(ServerId(2)), Witness::Server(ServerId(3))];
+
+    #[test]
+    fn a_write_waits_for_a_second_server_in_case_the_first_was_frozen_too() {
+        let mut missed = MissedTime::default();
+        for witness in [FIRST, OTHERS[0]] {
+            missed.heard(witness, at(100), [at(100), at(100)]);
+        }
+        for millis in [150, 151] {
+            missed.heard(FIRST, at(millis), [at(millis), at(millis)]);
+            assert!(!missed.check_until(at(150), at(millis)));
+        }
+        missed.heard(OTHERS[0], at(4152), [at(150), at(152)]);
+        assert!(missed.check_until(at(150), at(152)));
+        assert_eq!(missed.frozen_since(at(150)), Duration::from_secs(4));
+    }
+
+    #[test]
+    fn a_fast_clock_that_comes_back_beside_two_servers_neither_shows_a_freeze_nor_hides_one() {
+        for (returning, frozen) in [(FIRST, 0), (FIRST, 900), (SECOND, 0), (SECOND, 900)] {
+            let mut missed = MissedTime::default();
+            missed.heard(returning, at(100), [at(100), at(100)]);
+            for (millis, other) in
+                (100..=15_000).step_by(50).flat_map(|at| OTHERS.map(|it| (at, it)))
+            {
+                missed.heard(other, at(millis), [at(millis), at(millis)]);
+            }
+            assert!(missed.heard(returning, at(16_210 + frozen), [at(15_010); 2]).is_none());
+            assert_eq!(missed.known_until(), at(15_000), "it rules no freeze out yet");
+            missed.heard(OTHERS[0], at(15_020 + frozen), [at(15_020); 2]);
+            missed.heard(returning, at(16_230 + frozen), [at(15_030); 2]);
+            assert_eq!(missed.known_until(), at(15_030));
+            assert_eq!(missed.frozen_since(at(15_000)), Duration::from_millis(frozen));
+        }
     }
 
     #[test]

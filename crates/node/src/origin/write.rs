@@ -70,7 +70,7 @@ impl Writing {
             };
         }
         // The steward's frames would give a fresh stamp to a write from before a freeze that is not found yet.
-        if !ctx.missed.check_until(session.leases.outran_at) {
+        if !ctx.missed.check_until(session.leases.outran_at, ctx.now) {
             return Ok(false);
         }
         let deadline = ctx.missed.shown_deadline(deadline).min(ctx.now + ctx.missed.total() + left);
