@@ -7,7 +7,7 @@
 //!
 //! - no server has shown it a later era than its own, and
 //! - within [`ASSURANCE`], either half of the servers have shown no later era, or one has and every
-//!   other coordinator has confirmed it, none having restarted or moved since half were last read.
+//!   other coordinator has confirmed it, and no seat has been free for a stranger since half were last read.
 //!   Nodes read them for a coordinator that is cut from the pool.
 //!
 //! The others' word alone is not enough for a lease, since copies of all their folders may run
@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::lineup::Pool;
-use crate::peer::{Account, Peer};
+use crate::peer::Account;
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp};
 use crate::{Phase, seat, takeover};
@@ -80,6 +80,8 @@ struct Known {
     visited: Option<Moment>,
     /// The servers that counted then. Successors may not know of any that have come since.
     anchors: Vec<u64>,
+    /// When those were last taken from another coordinator instead.
+    adopted: Option<Moment>,
     /// When one of those had last been read.
     touched: Option<Moment>,
     /// The pool has had its chance to object since this process started.
@@ -205,14 +207,36 @@ pub fn may_grant(shared: &Shared, now: Moment) -> bool {
     };
     !has_pool
         || is_recent(visited.max(shared.roster.assured_by_pool()), now)
-        || is_recent(touched, now) && no_seat_was_free(shared, visited)
+        || is_recent(touched, now) && no_seat_was_free(shared)
 }
 
-/// Whether no copy of a folder can have passed for an heir, unseen by those who read half of the servers at
-/// `visited`. With an heir among them, copies need not mark the one server that is still read here.
-fn no_seat_was_free(shared: &Shared, visited: Option<Moment>) -> bool {
-    let has_run_on = |peer: &Peer| peer.introduced.is_some() && peer.introduced <= visited;
-    shared.roster.others().iter().all(has_run_on) && seat::claims_are_marked(shared)
+/// Whether no copy of a folder can have passed for an heir since the anchors were found. With an heir
+/// among them, copies need not mark the one server that is still read here.
+fn no_seat_was_free(shared: &Shared) -> bool {
+    let (visited, adopted) = {
+        let known = shared.era.known.lock();
+        (known.visited, known.adopted)
+    };
+    shared.roster.others().iter().all(|peer| peer.has_kept_its_seat(visited.max(adopted)))
+        && (adopted > visited || seat::claims_are_marked(shared))
+}
+
+pub fn anchors(shared: &Shared) -> Vec<u64> {
+    match no_seat_was_free(shared) {
+        true => shared.era.known.lock().anchors.clone(),
+        false => Vec::new(),
+    }
+}
+
+/// Lets a run that has yet to read half of the servers go by a coordinator that knows the same runs.
+pub fn adopt_anchors(shared: &Shared, account: &Account) {
+    let is_of_use = !account.anchors.is_empty()
+        && account.cluster == shared.log.notes().cluster
+        && account.runs == shared.roster.runs();
+    let known = &mut *shared.era.known.lock();
+    if is_of_use && known.visited.is_none() {
+        (known.anchors, known.adopted) = (account.anchors.clone(), Some(clock::now().moment));
+    }
 }
 
 /// Whether these coordinators could go on without the word of all the others.

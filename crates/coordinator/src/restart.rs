@@ -66,7 +66,7 @@ pub async fn ask_the_others(shared: &Shared, folder: &Path, vouched: bool) -> io
     };
     match left {
         Some(left) => keep_on_host(shared, folder, left)?,
-        None => HostStamp::void(shared.seat, folder)?,
+        None => HostStamp::void(shared.seat, shared.roster.run, folder)?,
     }
     let (term, mut floor) = newest(shared);
     let (cluster, accounts) = accounts(shared);
@@ -123,11 +123,17 @@ pub async fn ask_the_others(shared: &Shared, folder: &Path, vouched: bool) -> io
 
 /// From now on, the host's stamp covers `bound` and all that is stored, or there is none.
 fn keep_on_host(shared: &Shared, folder: &Path, bound: Stamp) -> io::Result<()> {
-    match HostStamp::create(shared.seat, folder, shared.log.notes().cluster, bound) {
+    match HostStamp::create(
+        shared.seat,
+        shared.roster.run,
+        folder,
+        shared.log.notes().cluster,
+        bound,
+    ) {
         Ok(host) => shared.log.stamp_in(host),
         Err(error) => {
             tracing::warn!(%error, "cannot keep a stamp on this host, so a restart will need the pool or all the others");
-            HostStamp::void(shared.seat, folder)
+            HostStamp::void(shared.seat, shared.roster.run, folder)
         }
     }
 }

@@ -108,10 +108,12 @@ async fn serve(
             roster.set_address(peer.id, address.clone());
         }
     }
+    let seat = Seat::at(listener.local_addr()?);
     let shared = Arc::new(Shared {
         secret: config.secret.clone(),
+        predecessor: stamps::succeed(seat, roster.run, &config.data)?,
         roster,
-        seat: Seat::at(listener.local_addr()?),
+        seat,
         is_seated: false.into(),
         spares: Default::default(),
         fitness: Default::default(),

@@ -10,7 +10,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::desk::Event;
 use crate::fitness::Fitness;
 use crate::leadership::Offers;
-use crate::peer::{Roster, Spares};
+use crate::peer::{Roster, Run, Spares};
 use crate::raft::{LogId, Raft};
 use crate::seat::Seat;
 use crate::stamps::Stamps;
@@ -22,6 +22,8 @@ pub struct Shared {
     pub secret: Option<Secret>,
     pub roster: Roster,
     pub seat: Seat,
+    /// The run that had the seat last, if the host shows that.
+    pub predecessor: Option<Run>,
     /// See [`crate::seat::take`].
     pub is_seated: AtomicBool,
     pub spares: Spares,

@@ -14,7 +14,7 @@ Copies need not mark every server if one of them is an heir, because the origina
 
 ## The fix
 
-One server counts only if every other coordinator's run dates from before half of the servers were last read, and half have an era that is as late as every claim (`era::no_seat_was_free`).
+One server counts only if every other coordinator [has kept its seat](restarts-with-one-server-left.md) since half of the servers were last read, and half have an era that is as late as every claim (`era::no_seat_was_free`).
 The copies cannot be asked for more instead. To them, this looks like the reboot of two hosts while a server is away.
 
 The first plan checked only the claims. It would have missed the return, in which no claim changes.
@@ -25,4 +25,4 @@ The case `copy_in_a_seat_that_was_left` has both orders. It gave 16 old values i
 
 ## What it cost
 
-If a coordinator restarts while more than half of the servers are away, no lease is granted until half answer again. Reads from the remaining servers used to go on.
+If a coordinator moves, or its host reboots, while more than half of the servers are away, no lease is granted until half answer again. Reads from the remaining servers used to go on.

@@ -32,7 +32,7 @@ use crate::store::Image;
 
 /// One life of a coordinator's process. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run(u64);
+pub struct Run(pub(crate) u64);
 
 /// Every answer on a link. A refusal says why, for the operator.
 type Answer<T> = Result<T, String>;
@@ -69,6 +69,8 @@ pub struct Account {
     /// It has seen a later run take the caller's place.
     pub caller_replaced: bool,
     pub seat: Seat,
+    /// The run that had that seat last.
+    pub predecessor: Option<Run>,
     pub term: u64,
     pub last: Option<LogId>,
     /// As much of those two, and of its era, as is on its disk.
@@ -94,6 +96,8 @@ pub struct Account {
     pub said: Option<Gossip>,
     /// How long ago the pool last showed it no later era than its own.
     pub assured_for: Option<Duration>,
+    /// The servers of which any one is enough for a lease, as long as `runs` are the coordinators.
+    pub anchors: Vec<u64>,
 }
 
 impl Account {

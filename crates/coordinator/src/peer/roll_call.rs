@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::client::Client;
 use super::{Account, Call};
 use crate::shared::Shared;
-use crate::{Error, Phase, lineup, seat};
+use crate::{Error, Phase, era, lineup, seat};
 
 const PERIOD: Duration = Duration::from_millis(60);
 /// The period while this coordinator waits for answers before it starts.
@@ -63,5 +63,6 @@ async fn ask(shared: &Shared, client: &mut Client, id: u64) -> io::Result<Accoun
         client.call(&Call::Roll(shared.roster.take_gossip(id)), ANSWER_LIMIT).await?;
     account.caller_replaced |= seat::is_lost(shared, &account);
     lineup::learn(shared, id, socket, &account);
+    era::adopt_anchors(shared, &account);
     Ok(account)
 }

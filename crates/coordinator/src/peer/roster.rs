@@ -35,6 +35,8 @@ pub struct Peer {
     pub trouble: Option<String>,
     /// From then on at the latest, `run` has taken this coordinator for the run that it is.
     pub introduced: Option<Moment>,
+    /// The last run to answer, and since when no run has had its seat that was not heard here.
+    seated: Option<(Run, Moment)>,
     /// When the newest roll call was sent whose answer did so, and came from one that takes part.
     pub confirmed: Option<Moment>,
     /// When the pool last showed it no later era, going by the answers that confirmed this run.
@@ -49,6 +51,11 @@ impl Peer {
     /// What it says now, if it answers.
     pub fn present(&self) -> Option<&Account> {
         self.account.as_ref().filter(|_| self.trouble.is_none())
+    }
+
+    /// Whether its seat has since then passed only from one run that was heard here to the next.
+    pub fn has_kept_its_seat(&self, since: Option<Moment>) -> bool {
+        self.seated.is_some_and(|(run, at)| Some(run) == self.run && Some(at) <= since)
     }
 }
 
@@ -75,6 +82,7 @@ impl Roster {
             account: None,
             trouble: None,
             introduced: None,
+            seated: None,
             confirmed: None,
             socket: None,
             assured: None,
@@ -173,6 +181,10 @@ impl Roster {
             peer.round_trip = Some(peer.round_trip.map_or(took, |it| took.min(it + it / 4)));
             if self.is_counted_by(&account) {
                 peer.introduced.get_or_insert(call.end);
+                let run = account.runs.get(id as usize).copied().flatten();
+                let kept =
+                    peer.seated.filter(|it| [run, account.predecessor].contains(&Some(it.0)));
+                peer.seated = run.map(|run| (run, kept.map_or(call.end, |(_, since)| since)));
                 // One that is still asking has yet to learn whether the others agree with it.
                 if account.health.phase != Phase::Asking {
                     peer.confirmed = Some(call.start);

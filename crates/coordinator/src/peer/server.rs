@@ -15,7 +15,7 @@ use crate::desk::Event;
 use crate::raft::{LogId, Raft, Snapshot, Types};
 use crate::shared::Shared;
 use crate::stamps::{Stamp, position, witness};
-use crate::{lineup, restart};
+use crate::{era, lineup, restart};
 
 /// Answers calls until the link ends.
 pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()> {
@@ -73,6 +73,7 @@ pub fn own_account(shared: &Shared) -> Account {
         runs: shared.roster.runs(),
         caller_replaced: false,
         seat: shared.seat,
+        predecessor: shared.predecessor,
         term: shared.log.vote().map_or(0, |vote| vote.leader_id.term),
         last: shared.log.last(),
         stored: shared.log.stored(),
@@ -94,6 +95,7 @@ pub fn own_account(shared: &Shared) -> Account {
         vouched: shared.vouched.load(Relaxed),
         is_blind: shared.era.is_blind(),
         assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
+        anchors: era::anchors(shared),
         lineup: notes.lineup,
     }
 }

@@ -13,7 +13,9 @@ use std::path::{Path, PathBuf};
 
 use hotshard_map::StampWords;
 
-use super::{Stamp, mark};
+use super::Stamp;
+use super::mark::{self, Mark};
+use crate::peer::Run;
 use crate::seat::Seat;
 
 pub struct HostStamp {
@@ -33,7 +35,8 @@ fn load(seat: Seat) -> Option<[u64; 7]> {
     (found.is_file() && found.uid() == fs::metadata("/proc/self").ok()?.uid()).then_some(())?;
     let mut words = [[0; 8]; 7];
     File::open(path(seat)).ok()?.read_exact(words.as_flattened_mut()).ok()?;
-    Some(words.map(u64::from_le_bytes)).filter(|[.., serial]| mark::serial(seat) == Some(*serial))
+    Some(words.map(u64::from_le_bytes))
+        .filter(|[.., serial]| mark::of(seat).is_some_and(|it| it.serial == *serial))
 }
 
 impl HostStamp {
@@ -44,21 +47,20 @@ impl HostStamp {
     }
 
     /// A run that keeps no stamp does this, or its heir would go by a bound that leaves it out.
-    pub fn void(seat: Seat, folder: &Path) -> io::Result<()> {
-        let serial = rand::random();
-        match mark::write(seat, serial, folder) {
-            Err(error) if mark::serial(seat).is_some_and(|it| it != serial) => {
-                let why = format!("cannot overwrite an earlier run's mark in /dev/shm: {error}");
-                Err(io::Error::new(error.kind(), why))
-            }
-            _ => Ok(()),
-        }
+    pub fn void(seat: Seat, run: Run, folder: &Path) -> io::Result<()> {
+        mark::replace(seat, Mark { serial: rand::random(), run }, folder)
     }
 
     /// Takes the place of the seat's last stamp. If this run can see that, there is no moment without one.
-    pub fn create(seat: Seat, folder: &Path, cluster: u64, holds: Stamp) -> io::Result<Self> {
+    pub fn create(
+        seat: Seat,
+        run: Run,
+        folder: &Path,
+        cluster: u64,
+        holds: Stamp,
+    ) -> io::Result<Self> {
         let serial = load(seat).map_or_else(rand::random, |[.., serial]| serial);
-        mark::write(seat, serial, folder)?;
+        mark::write(seat, Mark { serial, run }, folder)?;
         let draft = path(seat).with_extension("new");
         fs::remove_file(&draft).ok();
         let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;

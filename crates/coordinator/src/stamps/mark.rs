@@ -2,7 +2,8 @@
 //!
 //! Runs may have different users and runtime directories, and then cannot see each other's stamps. So each
 //! seat has one *mark* in `/dev/shm`, which every user may overwrite. It has the serial of the only stamp
-//! that counts, and the path of the last run's folder. Without a mark no stamp counts, so removing one is safe.
+//! that counts, the last run, and the path of its folder. Without a mark no stamp counts and no run has a
+//! known predecessor, so removing one is safe.
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
@@ -13,13 +14,14 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use crate::peer::Run;
 use crate::seat::Seat;
 
 pub const SHARED_MEMORY: &str = "/dev/shm";
 pub const PREFIX: &str = "hotshard-coordinator-";
 const EXTENSION: &str = "mark";
 const OPEN_TO_ALL: u32 = 0o666;
-const LONGEST: u64 = 8 + libc::PATH_MAX as u64;
+const LONGEST: u64 = 16 + libc::PATH_MAX as u64;
 /// A younger mark is left alone, since its folder may be gone only while it is exchanged.
 const GRACE: Duration = Duration::from_secs(60);
 
@@ -36,18 +38,44 @@ fn open(path: &Path, for_writing: bool) -> io::Result<File> {
     is_mark.then_some(file).ok_or_else(|| io::Error::other("another file is in the mark's place"))
 }
 
-fn read(path: &Path) -> Option<(u64, PathBuf)> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Mark {
+    pub serial: u64,
+    pub run: Run,
+}
+
+fn read(path: &Path) -> Option<(Mark, PathBuf)> {
     let mut bytes = Vec::new();
     open(path, false).ok()?.take(LONGEST).read_to_end(&mut bytes).ok()?;
-    let (serial, folder) = bytes.split_first_chunk()?;
-    Some((u64::from_le_bytes(*serial), OsStr::from_bytes(folder).into()))
+    let (serial, rest) = bytes.split_first_chunk()?;
+    let (run, folder) = rest.split_first_chunk()?;
+    let mark = Mark { serial: u64::from_le_bytes(*serial), run: Run(u64::from_le_bytes(*run)) };
+    Some((mark, OsStr::from_bytes(folder).into()))
 }
 
-pub fn serial(seat: Seat) -> Option<u64> {
-    read(&path(seat)).map(|(serial, _)| serial)
+pub fn of(seat: Seat) -> Option<Mark> {
+    read(&path(seat)).map(|(mark, _)| mark)
 }
 
-pub fn write(seat: Seat, serial: u64, folder: &Path) -> io::Result<()> {
+/// A run does this before it answers anyone. Returns the run that had the seat last.
+pub fn succeed(seat: Seat, run: Run, folder: &Path) -> io::Result<Option<Run>> {
+    let last = of(seat);
+    replace(seat, Mark { serial: last.map_or_else(rand::random, |it| it.serial), run }, folder)?;
+    Ok(last.map(|it| it.run))
+}
+
+/// It fails only if an earlier mark stays. A host that can keep none misleads nobody.
+pub fn replace(seat: Seat, mark: Mark, folder: &Path) -> io::Result<()> {
+    match write(seat, mark, folder) {
+        Err(error) if of(seat).is_some_and(|it| it != mark) => {
+            let why = format!("cannot overwrite an earlier run's mark in /dev/shm: {error}");
+            Err(io::Error::new(error.kind(), why))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn write(seat: Seat, Mark { serial, run }: Mark, folder: &Path) -> io::Result<()> {
     let file = match open(&path(seat), true) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             let file = File::create_new(path(seat))?;
@@ -57,7 +85,8 @@ pub fn write(seat: Seat, serial: u64, folder: &Path) -> io::Result<()> {
         opened => opened?,
     };
     let folder = fs::canonicalize(folder).unwrap_or_default();
-    let bytes = [&serial.to_le_bytes(), folder.as_os_str().as_bytes()].concat();
+    let bytes =
+        [&serial.to_le_bytes(), &run.0.to_le_bytes(), folder.as_os_str().as_bytes()].concat();
     file.write_all_at(&bytes, 0)?;
     file.set_len(bytes.len() as u64)
 }

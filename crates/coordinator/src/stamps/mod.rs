@@ -31,7 +31,7 @@ use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
 pub use host::HostStamp;
-pub use mark::sweep;
+pub use mark::{succeed, sweep};
 pub use stamp::{ANY_ENTRY, Position, Stamp, position};
 pub use visit::{Round, visit_all};
 
