@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::lineup::Pool;
+use crate::lineup::{Lineup, Pool};
 use crate::peer::Account;
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp};
@@ -267,7 +267,10 @@ pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
 
 /// Reads and marks the pool. It returns only if the folder cannot be written.
 pub async fn keep_watch(shared: &Shared) -> io::Error {
-    shared.era.servers_changed.notified().await;
+    tokio::select! {
+        () = shared.era.servers_changed.notified() => {}
+        error = finish_early(shared) => return error,
+    }
     let settling = async {
         loop {
             if let Err(error) = settle_in(shared).await {
@@ -295,6 +298,21 @@ pub async fn keep_watch(shared: &Shared) -> io::Error {
     tokio::select! {
         error = settling => error,
         error = watching => error,
+    }
+}
+
+/// Catching up needs a leader, and during a takeover a vote needs every coordinator. So one that knows
+/// where the pool is does not wait for that.
+async fn finish_early(shared: &Shared) -> io::Error {
+    loop {
+        let Lineup { takeover, pool, .. } = shared.log.notes().lineup;
+        if takeover.is_pending()
+            && pool.listed > 0
+            && let Err(error) = takeover::try_to_finish(shared, takeover).await
+        {
+            return error;
+        }
+        sleep(takeover::RETRY).await;
     }
 }
 

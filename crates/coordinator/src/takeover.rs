@@ -171,12 +171,18 @@ pub async fn finish(shared: &Shared) -> io::Result<()> {
         if !takeover.is_pending() {
             return Ok(());
         }
-        if attempt(shared, || takeover.inherited).await? == Outcome::Done {
-            conclude(shared, takeover).await?;
-        } else {
+        if !try_to_finish(shared, takeover).await? {
             sleep(RETRY).await;
         }
     }
+}
+
+/// Returns whether the pool has let this pending takeover end.
+pub async fn try_to_finish(shared: &Shared, takeover: Takeover) -> io::Result<bool> {
+    if attempt(shared, || takeover.inherited).await? != Outcome::Done {
+        return Ok(false);
+    }
+    conclude(shared, takeover).await.map(|()| true)
 }
 
 /// Ends this takeover, if it is pending, and so makes its fork the log.

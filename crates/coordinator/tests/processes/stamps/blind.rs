@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use hotshard_control::Request;
+use hotshard_coordinator::Phase;
 use hotshard_coordinator::admin::{Error, Refusal};
 use hotshard_format::ids::MapVersion;
 use hotshard_map::{Renewal, ToCoordinator, ToNode};
@@ -94,6 +95,23 @@ fn one_that_reaches_the_pool_is_enough() {
         group.start_all();
         witness.commit(&group);
     }
+}
+
+/// While the takeover is pending, a vote needs all three.
+#[test]
+fn two_end_a_takeover_although_the_third_has_died_before_an_election() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    formed(&group);
+    let servers = group.cluster.servers.clone();
+    group.kill_all();
+    cut(&group, &[0, 1, 2], &servers);
+    group.slow_disk(2);
+    (0..3).for_each(|id| group.start(id));
+    let takes_part = |id| group.health(id).phase != Phase::Asking;
+    eventually("two take part", || (0..2).all(takes_part).then_some(()));
+    group.kill(2);
+    heal(&group, &[0, 1], &servers);
+    witness.commit(&group);
 }
 
 #[test]
