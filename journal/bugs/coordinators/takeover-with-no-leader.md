@@ -21,5 +21,5 @@ A coordinator whose folder names the pool tries from the start (`era::finish_ear
 
 ## What is left
 
-If one of the two also restarts before the servers are back, it waits for the third, for `replace`, or for `--vouch` on both. The pool cannot answer for the absent one, since the entries of a pending takeover are not stamped.
+If both restart again before the servers are back, they wait for the third, for `replace`, or for `--vouch` on both. The pool cannot answer for the absent one, since the entries of a pending takeover are not stamped.
 No fix was tried. The case `restart_in_a_pending_takeover` shows the wait.
