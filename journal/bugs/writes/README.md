@@ -20,3 +20,4 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [giver-kept-ids-for-each-move](giver-kept-ids-for-each-move.md) | 2027-01-09 | A giver kept a shard's ids once for each move. |
 | [writes-wait-for-a-silent-reader](writes-wait-for-a-silent-reader.md) | 2027-01-09 | After a table grew, its writes waited 20 ms for a paused node. |
 | [heirs-load-delays-writes](heirs-load-delays-writes.md) | 2027-01-10 | An heir's reading of a key's ids delayed each of its writes. |
+| [acknowledged-on-one-server](acknowledged-on-one-server.md) | 2027-01-10 | A write was acknowledged while one memory server had it. |

@@ -33,6 +33,8 @@ type Reply = (RequestId, Result<Outcome, Error>);
 struct Left {
     requests: BTreeSet<RequestId>,
     replies: Option<SpanReader>,
+    /// The tail may lie on one server only. So what it has applied is not acknowledged, and ends as unknown.
+    is_owed: bool,
 }
 
 impl Orphans {
@@ -101,6 +103,9 @@ impl Origin {
             if tail.lost {
                 return false;
             }
+            let spans = tail.records.iter().chain(&tail.replies);
+            left.is_owed |=
+                spans.map(|it| it.segment).any(|id| ctx.map.owed.keys().any(|it| it.0 == id));
             let all = if upheld(Rule::OnceOnly) { &tail.replies[..] } else { &[] };
             let spans = all.strip_suffix(&[Span::LOST]).unwrap_or(all);
             let has_all = spans.len() == all.len();
@@ -141,6 +146,7 @@ impl Orphans {
                 && origin == me
                 // The tail also has replies that did arrive, and a scan uses its request id again.
                 && left.requests.remove(&request)
+                && !left.is_owed
             {
                 self.found.entry(steward).or_default().push((request, result.into_owned()));
             }

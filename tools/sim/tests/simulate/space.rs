@@ -102,6 +102,19 @@ fn writes_that_reach_only_the_last_server_are_settled_without_a_second() {
     assert_reaches(&["tails replayed with one server"], 6, |seed| one_server_left(seed, &[]));
 }
 
+#[test]
+fn writes_that_reach_only_the_last_server_are_not_acknowledged() {
+    let tally = assert_passes(12, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.servers, plan.setup.shards, plan.setup.guest) = (2, 3, true);
+        (plan.setup.latency, plan.load.rate, plan.load.span) = (MILLI, 3000, SECOND / 2);
+        plan.scenes = vec![on(300, Cue::Write, &[(0, server(0), Fault::Pause(4 * SECOND))])];
+        plan
+    });
+    assert!(tally.counts.contains_key("bytes owed to a replica"));
+    assert_eq!(tally.counts.get("puts acknowledged with one server"), None);
+}
+
 /// The stewards delete while a server's loss has left nothing that a copy may take.
 #[test]
 fn a_dead_node_is_recovered_in_a_pool_with_no_room_for_a_copy() {
