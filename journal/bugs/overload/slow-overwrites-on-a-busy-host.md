@@ -48,3 +48,4 @@ The store is unchanged. Letting node-0 write would add half to the rate, but wou
 Our first change (91ea7315) let the burst run up to four times. An independent check found that weaker, since a store that reuses memory late would pass.
 Our second (in 2a41c6d9) allowed one more burst, and marked the need for it as a known issue. A further check found that weaker too, since half the rate would pass.
 Both are undone. The scenario is as it was, with no mark, so a miss fails CI.
+Since its rate follows the cores that it gets, CI now runs it with no other scenario beside it. We did not measure what that gains.
