@@ -26,3 +26,4 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [late-write-after-short-pause](late-write-after-short-pause.md) | 2027-01-10 | A write that a proxy held back applied late after a pause of 1 s. |
 | [reads-end-as-unknown](reads-end-as-unknown.md) | 2027-01-10 | A transaction that only read could end as `UNKNOWN`. |
 | [small-transactions-refused](small-transactions-refused.md) | 2027-01-10 | `EXEC` refused two `HTTL`s or `HSCAN`s of a long hash. |
+| [write-resent-after-a-freeze](write-resent-after-a-freeze.md) | 2027-01-10 | A write that TCP sent again after a freeze applied seconds late. |

@@ -30,4 +30,6 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [kept-log-blocks-tables](kept-log-blocks-tables.md) | 2027-01-10 | Under fast puts, a large table found no room for its repair. Partly open. |
 | [deletes-wait-for-ids](deletes-wait-for-ids.md) | 2027-01-10 | A full pool refused to delete keys whose ids were remembered. |
 | [shortage-taken-for-overload](shortage-taken-for-overload.md) | 2027-01-10 | Puts that had waited for room were refused when it came. |
-| [conversions-wait-near-the-limit](conversions-wait-near-the-limit.md) | 2027-01-10 | Open: a pool just under its limit is ample, but converts no table. |
+| [conversions-wait-near-the-limit](conversions-wait-near-the-limit.md) | 2027-01-10 | A pool just under its limit was ample, but converted no table. |
+| [guess-outlives-its-reason](guess-outlives-its-reason.md) | 2027-01-10 | A pool with little data stayed crowded after `accept-loss`. |
+| [field-deletes-wait-for-room](field-deletes-wait-for-room.md) | 2027-01-10 | Open: a full pool refuses to delete some fields of a hash. |

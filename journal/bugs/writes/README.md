@@ -21,3 +21,4 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [writes-wait-for-a-silent-reader](writes-wait-for-a-silent-reader.md) | 2027-01-09 | After a table grew, its writes waited 20 ms for a paused node. |
 | [heirs-load-delays-writes](heirs-load-delays-writes.md) | 2027-01-10 | An heir's reading of a key's ids delayed each of its writes. |
 | [acknowledged-on-one-server](acknowledged-on-one-server.md) | 2027-01-10 | A write was acknowledged while one memory server had it. |
+| [unknown-behind-a-stranded-write](unknown-behind-a-stranded-write.md) | 2027-01-10 | With one server in reach, later writes to a key end as `UNKNOWN` (open). |
