@@ -318,7 +318,6 @@ impl Node {
     }
 
     fn tick(&mut self) {
-        self.life.steward.refuse_stranded(&mut self.ctx);
         let (ctx, steward) = (&mut self.ctx, &self.life.steward);
         if steward.is_stranded(ctx) {
             self.departure.start_over(ctx);

@@ -209,14 +209,6 @@ impl Steward {
         self.reads.locate_all(ctx, &mut self.shards, (peer, parcel), fingerprints);
     }
 
-    /// Refuses the writes behind a change that cannot be published for lack of a second server. They cannot
-    /// wait until they are due, since this node or their origin may begin a new life before that.
-    pub fn refuse_stranded(&mut self, ctx: &mut Context) {
-        if !self.writes.queues.is_empty() && self.log.is_cut_off(ctx) {
-            self.writes.queues.refuse_behind_changes(ctx);
-        }
-    }
-
     /// Does the work that requests wait for.
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);

@@ -32,7 +32,7 @@ use hotshard_format::batch::{Batch, Entry, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{LEAST_WRITE_TIME, Moment, REQUEST_LIMIT};
+use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_map::{Map, Shard};
 use hotshard_wire::verb::Verb;
 
@@ -370,15 +370,6 @@ impl Log {
         ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() < 2
             && self.closed.iter().any(|it| !it.committed && it.unpublished > 0 && is_overdue(it))
             && self.segments.are_readable(ctx)
-    }
-
-    /// Whether no two servers answer, and a change has waited for as long as an origin would try to send it.
-    /// That is well before the log [is stranded](Self::is_stranded).
-    pub fn is_cut_off(&self, ctx: &Context) -> bool {
-        let is_old = |it: &Closed| ctx.now + LEAST_WRITE_TIME >= it.at + REQUEST_LIMIT;
-        let answering = ctx.map.servers.keys().filter(|&&id| !ctx.pool.is_stuck(id, ctx.now));
-        answering.take(2).count() < 2
-            && self.closed.iter().any(|it| it.unpublished > 0 && is_old(it))
     }
 
     /// The first batch that is not yet published and in all current tables. Unlike `finished`, it moves

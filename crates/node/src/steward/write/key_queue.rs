@@ -529,24 +529,6 @@ impl KeyQueues {
         idle
     }
 
-    /// Refuses the writes that wait for a change of their key to be published. Their queues do not run
-    /// before that, so if it never is they would end as unknown.
-    pub fn refuse_behind_changes(&mut self, ctx: &mut Context) {
-        let waits = |it: &KeyQueue| it.stage == Stage::AwaitingPublish && !it.writes.is_empty();
-        for id in Vec::from_iter(self.active.iter().filter(|(_, it)| waits(it)).map(|(id, _)| id)) {
-            let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
-            let before = queue.bytes;
-            queue.writes.retain(|queued| {
-                if !queued.is_read() {
-                    queue.bytes -= bytes(queued);
-                    queued.asker.reply(ctx, Err(Error::TryAgain));
-                }
-                queued.is_read()
-            });
-            self.bytes -= (before - queue.bytes) as usize;
-        }
-    }
-
     /// Takes note that the queue's read has failed, or that it has waited for the log too long.
     pub fn stall(&mut self, id: QueueId) {
         self.run(id, Moment::NEVER, |_| Some(Wait::Retry));
