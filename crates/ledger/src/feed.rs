@@ -292,6 +292,7 @@ impl Writer {
             // With no cluster, the follower starts over.
             (head.selection, head.position.cluster) = (first.selection, 0);
             head.standing.lapse();
+            head.rival.iter_mut().for_each(|it| it.is_sure = false);
         }
         let witness =
             File::options().write(true).create(true).truncate(false).open(folder.join(WITNESS))?;

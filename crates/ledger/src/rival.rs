@@ -1,13 +1,14 @@
 //! Keeps a folder's own values while the cluster is given another folder's, so that `restore --replace` can still
 //! take those back. The feed alone would not do, since it lacks what a scan has found and what has passed the retention.
 
-use hotshard_format::ids::MapVersion;
+use hotshard_format::feed::{Group, Note, Op, Selection};
+use hotshard_format::write::Restoring;
 use serde::{Deserialize, Serialize};
 
 use crate::values::{Row, Stamp, Value};
 
 /// Another folder has begun a restore of these keys.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rival {
     /// The beginning of the era in which it did. Nothing is kept beyond that era.
     pub era: Stamp,
@@ -15,34 +16,42 @@ pub struct Rival {
     pub is_sure: bool,
     /// When the last scan before it began.
     pub scanned: Stamp,
+    /// Those of all such restores. No other key goes back.
+    pub keys: Vec<Selection>,
 }
 
-/// What a key held before the first change of its row that may be a rival's doing.
+/// What a key held before the era of a rival.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Own {
     pub era: Stamp,
-    /// It is from before that era, or is `None` if the key had no row.
+    /// `None` if the key had no row, and it was a restore that made it.
     pub stamp: Option<Stamp>,
     pub value: Option<Value>,
 }
 
-/// It is of no era, since no cluster has this id.
-const EARLIER: Stamp = Stamp { cluster: 0, version: MapVersion(1) };
+impl Own {
+    /// For a key that had no row before this change.
+    pub fn of_new(group: &Group<'_>, era: Option<Stamp>) -> Option<Box<Self>> {
+        let stores =
+            |it: Note<'_>| (it.asked.op, it.asked.operand) == (Op::Remember, Restoring::STORED);
+        let era = era.filter(|_| group.notes().any(stores))?;
+        Some(Box::new(Self { era, stamp: None, value: None }))
+    }
+}
 
 impl Row {
     /// Takes the place of the `old` row, in the `era` of a rival if there is one.
     pub fn after(mut self, old: Option<Self>, era: Option<Stamp>) -> Self {
-        let own = self.own.take();
+        let own = self.own.take().filter(|own| Some(own.era) == era);
         if let Some(era) = era.filter(|era| self.stamp.has_reached(*era)) {
-            let first = || match old {
-                Some(Self { own: Some(own), .. }) if own.era == era => own,
+            self.own = match old {
+                _ if own.as_ref().is_some_and(|it| it.stamp.is_some()) => own,
+                Some(old) if old.stamp.has_reached(era) => old.own.filter(|it| it.era == era),
                 Some(Self { stamp, value, .. }) => {
-                    let stamp = Some(if stamp.has_reached(era) { EARLIER } else { stamp });
-                    Box::new(Own { era, stamp, value })
+                    Some(Box::new(Own { era, stamp: Some(stamp), value }))
                 }
-                None => Box::new(Own { era, stamp: None, value: None }),
+                None => own,
             };
-            self.own = Some(own.filter(|own| own.era == era).unwrap_or_else(first));
         }
         self
     }

@@ -131,9 +131,10 @@ impl Ledger {
         let complete = Some(writer.head.standing.complete.0).filter(|it| *it > 0);
         let first_lag =
             Duration::from_millis(complete.map_or(0, |it| clock::now().wall.0.saturating_sub(it)));
-        let has_lapsed = writer.head.standing.has_lapsed(values.head.scanned);
+        let scanned = values.head.scanned;
+        let has_lapsed = writer.head.standing.has_lapsed(scanned);
         *watch.0.state.lock() =
-            State { started, first_lag, gaps, bytes, has_lapsed, ..State::default() };
+            State { started, first_lag, gaps, bytes, has_lapsed, scanned, ..State::default() };
         let (position, keeper) =
             (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
         let Stamp { cluster, version } = writer.head.standing.whole_since;
@@ -252,13 +253,17 @@ impl Parts<'_> {
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         head.standing.learn_span(delivery.ids_span);
         let era = Stamp { cluster, version: delivery.last_forfeit };
-        let has_rival = restores.runs_of_any(self.selection).any(|run| run.folder != name);
         let is_first_era = era.version == MapVersion(0);
-        let has_no_past =
-            is_first_era && head.is_whole && head.standing.whole_since.cluster == cluster;
-        let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past;
-        let rival = has_rival.then_some(Rival { era, is_sure, scanned });
-        head.rival = head.rival.filter(|it| it.era == era).or(rival);
+        head.rival.take_if(|it| it.era != era);
+        for run in restores.runs_of_any(self.selection).filter(|run| run.folder != name) {
+            // Before a cluster's first era, a folder has only what it has brought from another.
+            let is_whole_here = head.is_whole && head.standing.whole_since.cluster == cluster;
+            let has_no_past = is_first_era && (is_whole_here || scanned.cluster == cluster);
+            let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past;
+            let Rival { keys, .. } =
+                head.rival.get_or_insert(Rival { era, is_sure, scanned, keys: Vec::new() });
+            keys.extend((!keys.contains(&run.keys)).then(|| run.keys.clone()));
+        }
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
             if matches!(how, Beginning::After(_))

@@ -95,8 +95,8 @@ impl Saved {
         self.unfolded.iter().try_for_each(|(key, row)| show(key, row.clone()))
     }
 
-    fn rival(&self, present: Present) -> Option<Rival> {
-        self.rival.filter(|it| present.has(it.era))
+    fn rival(&self, present: Present) -> Option<&Rival> {
+        self.rival.as_ref().filter(|it| present.has(it.era))
     }
 
     /// Whether the ledger has taken in another folder's restore, and its own values from before that may be out of date.
@@ -104,11 +104,13 @@ impl Saved {
         self.rival(present).is_some_and(|it| !it.is_sure)
     }
 
-    /// Gives the keys the values that they had before another folder's restore.
-    fn go_back_before_rival(&mut self, era: Stamp, deletes_unknown: bool) -> Result<()> {
+    /// Gives another folder's keys the values that they had before the era of its restore.
+    fn go_back_before_rival(&mut self, rival: Rival, deletes_unknown: bool) -> Result<()> {
+        let Rival { era, keys, .. } = rival;
         let mut latest = std::mem::take(&mut self.unfolded);
         let mut go_back = |key: &[u8], row: Row, is_unfolded: bool| {
             let Row { time, own, .. } = row.clone();
+            let own = own.filter(|_| keys.iter().any(|it| it.has(key)));
             let row = match own
                 .filter(|it| it.era == era && (it.stamp.is_some() || deletes_unknown))
             {
@@ -134,8 +136,8 @@ impl Saved {
     /// Takes another folder's restore back, with all that was written since. Other keys that have changed in the
     /// `present` era get their last values from before it, as far as the feed has those since its last gap.
     pub fn go_back_before(&mut self, present: Present, deletes_unknown: bool) -> Result<()> {
-        if let Some(rival) = self.rival(present) {
-            self.go_back_before_rival(rival.era, deletes_unknown)?;
+        if let Some(rival) = self.rival(present).cloned() {
+            self.go_back_before_rival(rival, deletes_unknown)?;
         }
         let (mut sought, mut is_earlier) = (foldhash::HashSet::default(), false);
         self.each_value(present, |key, last| {

@@ -168,7 +168,7 @@ impl Values {
         let head: Head = read_head(&database)?;
         ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
         ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
-        let rivalled = feed.rival.map(|it| it.era);
+        let rivalled = feed.rival.as_ref().map(|it| it.era);
         Ok(Self { database, head, rivalled, folder: folder.into(), index: index_of(folder) })
     }
 
@@ -218,7 +218,8 @@ impl Values {
                         }
                         None => {
                             let value = group.left.map(|held| Value::over(None, held));
-                            let row = Row { stamp, time: page.time, value, own: None };
+                            let own = Own::of_new(&group, self.rivalled);
+                            let row = Row { stamp, time: page.time, value, own };
                             bytes += group.key.len() + row.room();
                             rows.insert(group.key.into(), row);
                         }

@@ -14,12 +14,23 @@ The good ledger was running, and folded the other's values over its rows. `--rep
 
 ## The fix
 
-Once a ledger finds another folder's run in the map, each row that changes keeps what it held before, until the next loss. `--replace` goes back to that.
+Once a ledger finds another folder's run in the map, each row that changes keeps what it held before the era, until the next loss. `--replace` goes back to that.
 The ledger also notes whether its values were out of date then, or came to be so. Its next scan would hide that, so `--replace` then needs `--stale`.
 
 A backup had the identity of its folder, so its restore could not be replaced either. A run now names the folder by that and by the inode and the time of birth of `feed.db`.
 
 A copy of `values.db` at that moment was weighed. It would miss the changes from before the loss that a ledger which is catching up has yet to read.
+
+## What the first fix broke
+
+An independent test of commit 6c494ecd found that `--replace` now deleted every key that had had no row. That hit all keys of a ledger that had joined a new cluster empty, those of a new prefix, and those that clients had made.
+It also rolled keys back after another's restore that had stored nothing. Now only values from before the era are kept, only the other's keys go back, and only a key that a restore made is deleted.
+In a cluster's first era, a folder that brought no values needs `--stale`, and so does one whose prefixes have changed. `a_ledger_that_brought_nothing_to_a_new_cluster_replaces_nothing` tests the first.
+
+## Still open
+
+`--replace` goes back to the loss, so it also undoes a `SET` or a `DEL` from between the loss and the other's restore. It did so before, for keys whose changes were in the feed. The map does not say when a run began. `replacing_anothers_restore_undoes_no_delete_from_before_that` is expected to fail.
+A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys".
 
 ## The test
 

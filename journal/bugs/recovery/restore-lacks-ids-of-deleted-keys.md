@@ -18,6 +18,8 @@ A deleted key of which the feed had some ids, from before the gap or of a spend 
 Once a scan has followed a gap that can still hide ids, a key with no change since then lacks ids, whether it has a value or not.
 The ledger cannot name the keys that it has never heard of, so the run notes in the map that it lacked ids. For one span, those of its keys that were given none refuse all.
 
+An independent test of that fix found that a second run with `--replace` cleared the marks, since the ledger's next scan had hidden the earlier one. A run now inherits that the one before it lacked ids, and then clears no mark.
+
 Two other ways were weighed, and not built. Leaving the whole selection unrestored does nothing in a new cluster, which has no marks, and would close busy keys whose ids are all there.
 A scan of tombstones would name the keys, but needs a new kind of request.
 

@@ -426,9 +426,13 @@ fn a_paused_restore_does_not_fill_the_disk() {
 
 /// Starts a ledger, and waits until its scan has ended.
 fn scanned(local: &Local, flags: &str) -> Running {
+    scanned_with(local, &format!("--prefix key: {flags}"))
+}
+
+fn scanned_with(local: &Local, flags: &str) -> Running {
     let ports = PortRange::reserve(1).unwrap();
     let metrics = SocketAddr::from(([127, 0, 0, 1], ports.first()));
-    let line = format!("ledger --prefix key: --metrics {metrics} {flags}");
+    let line = format!("ledger --metrics {metrics} {flags}");
     let ledger = Running::start(&mut local.command(&line));
     eventually("the ledger has scanned", || {
         matches!(http_get(metrics, "/ready"), Ok((200, _)))

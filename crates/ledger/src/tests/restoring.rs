@@ -6,7 +6,7 @@ use super::*;
 use crate::Readiness;
 use crate::rival::Rival;
 use crate::standing::Standing;
-use crate::values::Row;
+use crate::values::{Row, Value};
 
 /// The number of the key's ids, and whether it may lack some.
 fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
@@ -92,7 +92,8 @@ fn own_values_outlast_a_rivals_restore_however_they_are_folded() {
         let mut folder = Folder::new();
         // Only a scan has found this one, and the rival lacks it.
         folder.values.merge(found(b"scanned"), stamp(0), (stamp(0), UnixMillis(0))).unwrap();
-        folder.writer.head.rival = Some(Rival { era: stamp(5), is_sure: true, scanned: stamp(0) });
+        let (era, keys) = (stamp(5), vec![selection()]);
+        folder.writer.head.rival = Some(Rival { era, is_sure: true, scanned: stamp(0), keys });
         let changes = [(1, b"a", 8), (6, b"a", 90), (7, b"a", 89), (8, b"b", 90)];
         for (nth, (second, key, left)) in changes.into_iter().enumerate() {
             folder.add(spend(second, key, Some(left)), ALL);
@@ -108,12 +109,15 @@ fn own_values_outlast_a_rivals_restore_however_they_are_folded() {
         let (mut saved, mut all) = (Saved::open(folder.dir.path()).unwrap(), BTreeMap::new());
         saved.go_back_before(present(CLUSTER, 5), true).unwrap();
         let note = |key: &[u8], last| {
-            let Last::Earlier(value) = last else { panic!("{last:?}") };
-            all.insert(key.to_vec(), value.map(|it| it.bytes));
+            all.insert(key.to_vec(), last);
         };
         saved.each_value(present(CLUSTER, 5), note).unwrap();
+        let own = |bytes: &[u8]| {
+            Last::Earlier(Some(Value { kind: Kind::String, bytes: bytes.into(), expires: None }))
+        };
+        // No restore has made the second key, so it stays.
         let values = Vec::from_iter(all.into_values());
-        assert_eq!(values, [Some(b"8".to_vec()), None, Some(b"2".to_vec())], "{folds:b}");
+        assert_eq!(values, [own(b"8"), Last::Present, own(b"2")], "{folds:b}");
     }
 }
 

@@ -270,6 +270,27 @@ fn no_spend_from_a_gap_is_charged_again_although_its_budget_was_deleted_there() 
 }
 
 #[test]
+fn a_second_run_clears_no_mark_that_the_first_has_left_for_lacking_ids() {
+    let (mut local, ledger) = with_a_spend_that_no_ledger_saw();
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore late"));
+    drop(ledger);
+    let _ledger = super::scanned(&local, "--data late");
+    succeeds(&mut local.command("restore late --replace"));
+    assert_no_repeat_is_charged(&local);
+}
+
+#[test]
+fn a_ledger_that_brought_nothing_to_a_new_cluster_replaces_nothing() {
+    let new = new_cluster_after(&["SET budget:0 1000"]);
+    let _ledger = super::scanned_with(&new, "--prefix budget: user: --data empty");
+    succeeds(&mut new.command("restore old"));
+    tail(&new, "empty", 2);
+    fails(&mut new.command("restore empty --replace"), "may be out of date");
+    assert_eq!(budgets(&new), [Some(1000)]);
+}
+
+#[test]
 fn a_new_cluster_refuses_the_ids_that_a_gap_may_hide_until_they_would_be_forgotten() {
     let (Local { cluster, dir }, ledger) = with_a_spend_that_no_ledger_saw();
     drop((ledger, cluster));
@@ -381,14 +402,15 @@ fn a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_foun
     succeeds(&mut local.command("restore ledger-0 --stale"));
     let keys = || ask::<[Option<i64>; 3]>(&mut local.redis(0), "MGET key:0 key:1 key:2");
     assert_eq!(keys(), [Some(1000), Some(1000), None]);
-    write(&local, &["SET key:2 8"]);
+    write(&local, &["SET key:2 8", "SET key:new 5"]);
     eventually("the better ledger has followed", || {
         let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
-        text.matches(r#""op":"set""#).count() == 3
+        text.matches(r#""op":"set""#).count() == 4
     });
     fails(&mut local.command("restore empty --replace"), "may be out of date");
     succeeds(&mut local.command("restore good --replace"));
     assert_eq!(keys(), [Some(100), None, Some(7)]);
+    assert_eq!(ask::<i64>(&mut local.redis(0), "GET key:new"), 5, "no restore had made it");
 }
 
 #[test]
@@ -405,6 +427,21 @@ fn a_ledger_can_replace_the_restore_of_its_own_backup() {
     fails(&mut local.command("restore ledger-0"), "another ledger's values");
     succeeds(&mut local.command("restore ledger-0 --replace"));
     assert_eq!(budgets(&local), [Some(100)]);
+}
+
+/// A known issue: it goes back to the loss, and not just to the other's restore.
+#[test]
+#[should_panic(expected = "the delete is undone")]
+fn replacing_anothers_restore_undoes_no_delete_from_before_that() {
+    let mut local = with_dead_ledger();
+    succeeds(Command::new("cp").args(["-a", "ledger-0", "backup"]).current_dir(&local.dir));
+    lose_all(&mut local);
+    write(&local, &["DEL budget:0"]);
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    succeeds(&mut local.command("restore backup --stale"));
+    catch_up(&local, "");
+    succeeds(&mut local.command("restore ledger-0 --replace --stale"));
+    assert_eq!(budgets(&local), [None], "the delete is undone");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use hotshard_map::Space;
 use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
-use super::restoring::{may_lack_ids, restoring};
+use super::restoring::{lacks_ids, may_lack_ids, restoring};
 use super::search::Search;
 use super::{
     Histories, Ids, forgetting_time, lost_until, most_in_list, most_recent, remember_until,
@@ -104,7 +104,7 @@ impl<'a> Gate<'a> {
             return Passage::Refuse(Error::DataLoss);
         }
         let were_lost = recent.chunks().are_lost();
-        if were_lost && head.is_some_and(|it| it.lacks_ids) {
+        if were_lost && head.is_some_and(|it| lacks_ids(ctx, it, recent)) {
             // The key takes none of the list's ids, and goes on refusing all.
             return Passage::Apply;
         }

@@ -33,6 +33,11 @@ pub fn may_lack_ids(ctx: &Context, key: &[u8], recent: &Recent) -> bool {
     })
 }
 
+/// Whether the list may lack some of the key's ids. So it may if an earlier run that lacked some has left a mark.
+pub fn lacks_ids(ctx: &Context, head: Restoring, recent: &Recent) -> bool {
+    head.lacks_ids || recent.chunks().are_lost() && lacking_runs(ctx).any(|run| run.id == head.run)
+}
+
 /// Lets `apply` apply as much of the write as the key's guard allows.
 #[inline]
 pub fn under_guard<'a>(
@@ -85,7 +90,7 @@ fn restore<'a>(
     }
     let stores = steps.last().is_some_and(is_value);
     let has_own_ids = !takes_value && guard == Guard::Lost && !state.ids.await_restore(ctx);
-    let lacks_ids = head.lacks_ids && !has_own_ids;
+    let lacks_ids = lacks_ids(ctx, head, &state.ids) && !has_own_ids;
     if lacks_ids {
         steps.retain(|step| !matches!(step, Write::Remember(_)));
     }
