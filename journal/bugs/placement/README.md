@@ -14,3 +14,4 @@ These bugs are about which node holds which shard, and which nodes stay when lin
 | [rack-claim-counts-a-cut-coordinator](rack-claim-counts-a-cut-coordinator.md) | 2027-01-09 | `status` claimed to survive a rack while a coordinator was cut from the nodes. |
 | [slow-only-towards-nodes](slow-only-towards-nodes.md) | 2027-01-10 | A node that was slow only towards other nodes kept its shards. |
 | [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts could settle late, or evict a node as they healed. |
+| [group-changes-long-after-cuts](group-changes-long-after-cuts.md) | 2027-01-10 | Open: under a tangle of cuts, the group changes again long after the 2 s. |

@@ -198,3 +198,10 @@ fn puts_go_on_after_an_eviction_while_the_oldest_member_is_cut_from_the_pool() {
 fn a_count_may_be_refused_while_a_damaged_log_waits() {
     assert_passes(1, |_| Plan::random(720289).with_damaged_logs());
 }
+
+/// A known issue. Twelve nodes each lack some of four servers, and the group changes again long after the cuts.
+#[test]
+#[should_panic(expected = "changed to")]
+fn a_group_stays_as_it_is_under_a_tangle_of_cuts_from_the_pool() {
+    assert_passes(3, |seed| Plan { seed, ..Plan::random(600_235).with_freezes() });
+}

@@ -1,0 +1,24 @@
+# Refusals beside a slow server that is needed (open)
+
+Date: 2027-01-10
+
+Found by a sweep of the simulator.
+
+## How it shows
+
+Three of 3,125 seeds with `--slow` ended a request in a `TRYAGAIN` that nothing excused. No answer was wrong.
+
+| Seed | The slow server | Why the pool needed it |
+|---|---|---|
+| 902888 | 100 ms late, under floods of requests | It was one of two. |
+| 400113 | Up to 523 ms late | Another rack had been lost. |
+| 403239 | 263 ms late | Links to another server were cut. |
+
+## The cause
+
+It was not traced, and no fix was tried. In the first, puts are refused after about 0.3 s, which looks like the shedding of an overload.
+The promise for a late server holds only if the cluster can do without it, but another says that an overloaded server costs only time. So we did not widen the simulator's excuse.
+
+## The test
+
+`a_late_server_that_is_needed_causes_no_refusal` is expected to fail. It has the first seed's plan, which fails with 16 of 24 other seeds for the dice.
