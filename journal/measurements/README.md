@@ -53,3 +53,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [counts-of-the-scenarios](counts-of-the-scenarios.md) | 2027-01-09 | How often each of the thin scenarios passed, and which limits are marked as known issues. |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | 2027-01-09 | An independent reading of the changes to tests since 0.4.0, with those that became weaker. |
 | [checking-the-changed-tests-again](checking-the-changed-tests-again.md) | 2027-01-10 | The same for the next fixes, with the new tests that may fail on a slow host. |
+| [checking-the-last-changed-tests](checking-the-last-changed-tests.md) | 2027-01-10 | The same for the last fixes. |
