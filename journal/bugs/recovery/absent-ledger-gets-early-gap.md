@@ -35,3 +35,9 @@ The feed got its further segments only by taking them over in a fault, with the 
 
 A steward now sets empty segments aside for the feed as soon as a ledger is away, and keeps others for the other streams, so that each can avoid any one server.
 The test is `the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server` in `crates/node/src/steward/log/segments.rs`. A steward then has six to eight open segments while a ledger is away.
+
+## Still open: a pool that is half garbage (2027-01-10)
+
+An independent test left 10 MB of changes for a stopped ledger in a pool that was 3% live and about half garbage. The drain, pause or kill of one server then dropped the ledger.
+By the code, the pool is short of room for a moment without that server, and the feed's share falls to 1/128 before the cleaner has freed anything. No fix was tried: waiting for the cleaner could make writes wait for a ledger.
+`tools/known-issues/cases/garbage_drops_an_absent_ledger.py` shows it at times.

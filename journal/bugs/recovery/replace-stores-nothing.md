@@ -30,7 +30,7 @@ In a cluster's first era, a folder that brought no values needs `--stale`, and s
 ## Still open
 
 `--replace` goes back to the loss, so it also undoes a `SET` or a `DEL` from between the loss and the other's restore. It did so before, for keys whose changes were in the feed. The map does not say when a run began. `replacing_anothers_restore_undoes_no_delete_from_before_that` is expected to fail.
-A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys".
+A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
 
 ## The test
 
