@@ -47,6 +47,8 @@ pub struct Backlog {
     was_full: bool,
     idle_since: Option<Moment>,
     first_write: Option<Moment>,
+    /// From then on an empty socket ends it, if it has had no write.
+    lapses: Option<Moment>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -74,6 +76,7 @@ impl Backlog {
             was_full: is_long && !received.had_room,
             idle_since: None,
             first_write: None,
+            lapses: None,
         };
         let Some(old) = earlier else { return new };
         let both = Self {
@@ -81,6 +84,7 @@ impl Backlog {
             silence: new.silence.max(old.silence),
             was_full: new.was_full || old.was_full,
             first_write: old.first_write,
+            lapses: old.lapses.filter(|_| !new.is_too_old_for_writes()).map(|at| at + pause),
             ..new
         };
         // Short pauses add up only against bytes that have surely waited through them all.
@@ -97,7 +101,8 @@ impl Backlog {
 
     /// The first bytes have come that may have been [sent again](resending). More can follow behind however
     /// few, so it is as after a short pause with a full socket: reads go on, and writes need a silence.
-    pub fn resent(earlier: Option<Self>, now: Moment) -> Self {
+    /// A client that only reads `until` no more can be sent again needs none.
+    pub fn resent(earlier: Option<Self>, until: Moment, now: Moment) -> Self {
         earlier.filter(Self::holds_replies).unwrap_or(Self {
             pause: SHORT_PAUSE,
             woke: now,
@@ -106,6 +111,7 @@ impl Backlog {
             was_full: true,
             idle_since: None,
             first_write: None,
+            lapses: Some(until.max(now + QUIET)),
         })
     }
 
@@ -133,7 +139,8 @@ impl Backlog {
         let since = self.idle_since.or(is_idle.then_some(now));
         self.idle_since = since.filter(|_| is_idle);
         self.unread = if is_idle { 0 } else { self.unread };
-        if since.is_some_and(|since| now - since >= self.silence) {
+        let has_lapsed = self.first_write.is_none() && self.lapses.is_some_and(|at| at <= now);
+        if since.is_some_and(|since| now - since >= self.silence) || is_idle && has_lapsed {
             return Verdict::Ended;
         }
         if is_idle || now - self.woke < QUIET {
@@ -189,6 +196,24 @@ mod tests {
         let lengths = [1, 4, 3600].map(|seconds| length(&Range::default(), seconds));
         assert_eq!(lengths, [None, Some(5), Some(121)]);
         assert_eq!(length(&(now..now + Duration::from_secs(5)), 4), Some(15));
+    }
+
+    #[test]
+    fn a_client_that_keeps_reading_may_write_once_nothing_can_be_sent_again() {
+        let (start, step) = (hotshard_client::moment(), Duration::from_millis(100));
+        let ends_at = |until: u32, writes: bool| {
+            let mut backlog = Backlog::resent(None, start + until * step, start);
+            (0..100).find(|&count| {
+                let now = start + count * step;
+                assert!(backlog.review(false, now) != Verdict::Ended);
+                if writes {
+                    backlog.took_write(now);
+                }
+                backlog.review(true, now) == Verdict::Ended
+            })
+        };
+        let ends = [ends_at(30, false), ends_at(1, false), ends_at(30, true)];
+        assert_eq!(ends, [Some(30), Some(10), None]);
     }
 
     #[test]

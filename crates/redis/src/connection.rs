@@ -170,9 +170,11 @@ impl Connection {
     }
 
     /// What its client sent while the host was halted may be lost, and come again in this time.
-    pub fn expect_resending(&mut self, time: &Range<Moment>) {
+    /// A suspend is known before anything is read again. A freeze is found only after that, so the bytes that
+    /// are unread then have come since.
+    pub fn expect_resending(&mut self, time: &Range<Moment>, was_frozen: bool) {
         if !matches!(self.stream, Stream::Unix(_)) {
-            self.waiting.expect_resending(time.clone());
+            self.waiting.expect_resending(time.clone(), !was_frozen && self.stream.unread() > 0);
         }
     }
 

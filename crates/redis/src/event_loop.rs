@@ -148,7 +148,7 @@ impl<B: Backend> EventLoop<B> {
         let earlier = std::mem::replace(&mut self.suspended, self.shared.backend.suspended());
         let halted = frozen + self.suspended.saturating_sub(earlier);
         if let Some(time) = resending(&self.resending, halted, now) {
-            self.connections.values_mut().for_each(|one| one.expect_resending(&time));
+            self.connections.values_mut().for_each(|one| one.expect_resending(&time, was_frozen));
             self.resending = time;
         }
         // What was read longer ago has been followed by the silence that ends a backlog.
@@ -269,7 +269,7 @@ impl<B: Backend> EventLoop<B> {
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
             connection.woke(self.paused, self.was_frozen, now, now);
-            connection.expect_resending(&self.resending);
+            connection.expect_resending(&self.resending, self.was_frozen);
         }
         self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;

@@ -39,11 +39,14 @@ pub struct Waiting {
     backlog: Option<Backlog>,
     /// The next bytes that arrive in this time may be from before the host was halted.
     resending: Option<Range<Moment>>,
+    /// The socket has bytes that it took before the halt, which say nothing of those that it missed.
+    has_older_bytes: bool,
 }
 
 impl Waiting {
     /// Says whether the socket may have bytes that are not read.
     pub fn readable(&mut self, readable: bool, now: Moment) {
+        self.has_older_bytes &= readable;
         self.unread_since = readable.then(|| self.unread_since.unwrap_or(now));
     }
 
@@ -51,15 +54,16 @@ impl Waiting {
     pub fn read(&mut self, bytes: usize) {
         self.backlog.iter_mut().for_each(|backlog| backlog.read(bytes));
         (self.arrived, self.stalled) = (self.unread_since, Duration::ZERO);
-        if let Some(time) = self.resending.take_if(|time| self.arrived >= Some(time.start))
+        if !self.has_older_bytes
+            && let Some(time) = self.resending.take_if(|time| self.arrived >= Some(time.start))
             && let Some(arrived) = self.arrived.filter(|at| *at < time.end)
         {
-            self.backlog = Some(Backlog::resent(self.backlog.take(), arrived));
+            self.backlog = Some(Backlog::resent(self.backlog.take(), time.end, arrived));
         }
     }
 
-    pub fn expect_resending(&mut self, time: Range<Moment>) {
-        self.resending = Some(time);
+    pub fn expect_resending(&mut self, time: Range<Moment>, has_older_bytes: bool) {
+        (self.resending, self.has_older_bytes) = (Some(time), has_older_bytes);
     }
 
     /// The schedule has no room for the next command.
@@ -143,6 +147,24 @@ mod tests {
         assert!(waiting.is_behind(now));
         waiting.deadlines(now);
         assert!(!waiting.is_behind(now + BEHIND));
+    }
+
+    #[test]
+    fn bytes_from_before_a_suspend_do_not_pass_for_those_that_are_sent_again() {
+        let (woke, mut waiting) = (hotshard_client::moment(), Waiting::default());
+        waiting.expect_resending(woke..woke + Duration::from_secs(5), true);
+        let refuses_write = [0, 3].map(|seconds| {
+            let now = woke + Duration::from_secs(seconds);
+            waiting.readable(true, now);
+            waiting.read(10);
+            waiting.readable(false, now);
+            let is_refused = waiting.deadlines(now).write == now;
+            assert!(
+                [now, now + 2 * LEAST_WRITE_TIME].iter().all(|at| waiting.can_go_on(true, *at))
+            );
+            is_refused
+        });
+        assert_eq!(refuses_write, [false, true]);
     }
 
     #[test]

@@ -18,6 +18,15 @@ The port held a pause only against connections that had bytes as it woke. The ea
 TCP doubles its wait after each loss, so lost bytes come within about the halt's length again, and within 120 s. After a freeze or a suspend of over 1.15 s, the port marks every open TCP connection for that time plus 1 s (`crates/redis/src/backlog.rs`).
 The first bytes that arrive in it are treated like a full socket after a short pause. Reads go on, and writes get `TRYAGAIN` until the client has been silent for 1 s. A suspend is the time that the boot clock has gained on the monotonic one.
 
+## Two faults of the first fix
+
+An independent test of a984778c found both.
+
+- **The refusal had no end for a client that kept reading.** Its first write, 20 s after a halt of 2 s, got `TRYAGAIN`, and a multiplexed client was disconnected. With no write so far, an empty socket now ends it once the marked time is over.
+- **After a suspend, a `PING` that already lay in the socket used up the mark**, and the `SET` behind it applied. Bytes that are unread at the end of a suspend now leave the mark in place.
+
+Their tests are `a_client_that_keeps_reading_may_write_once_nothing_can_be_sent_again` and `bytes_from_before_a_suspend_do_not_pass_for_those_that_are_sent_again`.
+
 ## What lost
 
 | Option | Verdict |
@@ -34,11 +43,10 @@ The case `write_is_resent_after_a_freeze` undid a spend after both a freeze and 
 ## The cost
 
 After such a halt, an older connection that sends in that time has its first writes refused though they may be new, and their replies come 1 s late. A client that keeps sending through that second is disconnected.
-One that only reads and is never silent for 1 s has its first write refused whenever that comes.
 
 ## What is left
 
 These are from the code, and have no test. In each the write is as late as one that the network delayed, which [the promises](../../../docs/promises.md) allow for a client that has no reply.
 
 - If a virtual machine is paused and both its clocks then catch up, the port takes that for a stopped process.
-- If bytes arrive just before the halt, and the port has not seen them by the time it learns of it, they use up the mark.
+- If bytes arrive just before a freeze, and the node finds the freeze before the port has had one turn, they use up the mark.

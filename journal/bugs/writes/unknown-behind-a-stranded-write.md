@@ -14,7 +14,18 @@ It was read, and not proved. Later writes queue behind their key's change, which
 
 ## What was tried
 
-Nothing. A fix would refuse every write that is not yet logged while fewer than two servers are usable, and before the steward starts over.
+Four variants, of which bce87578 has the last. It was undone. The counts are of the finder's script, with two servers and with three.
+
+| The steward | `UNKNOWN` replies |
+|---|---|
+| Refuses due writes while the map has under two servers, and sends the rest back as it starts over | 150, 103 |
+| The same, but refuses the rest | 88, 172 |
+| Refuses the writes behind a change once that is overdue and no two servers answer | 287, 365 |
+| The same once the change is 0.9 s old | 253 and 315 |
+
+A trace of the last showed that the likely cause is real, and that the variant empties those queues. The replies that remained were spread over most keys, and nearly all came from the two nodes that had started over.
+So there seems to be a second cause: a node that begins a new life gives up every write that it has sent as an *origin*, and refused writes keep being sent again until then.
+A fix would also have that node stop sending, and wait for its replies, before it starts over. That was not tried.
 
 ## The test
 
