@@ -51,7 +51,7 @@ fn map_of(store: &Store) -> Map {
 /// Returns a cluster that has lost its pool and so many stewards, and the number of their budgets. On a crowded host
 /// other stewards may be evicted too, and then it starts over.
 fn after_a_loss(nodes: usize, prepare: impl Fn(&mut Local)) -> (Local, u64) {
-    for _ in 0..5 {
+    for _ in 0..10 {
         let mut local = with_budgets();
         prepare(&mut local);
         let orphans = lose_pool_and_nodes(&mut local, nodes);

@@ -437,8 +437,8 @@ fn replacing_anothers_restore_undoes_no_delete_from_before_that() {
     succeeds(Command::new("cp").args(["-a", "ledger-0", "backup"]).current_dir(&local.dir));
     lose_all(&mut local);
     write(&local, &["DEL budget:0"]);
-    local.cluster.restart(Role::Ledger, 0).unwrap();
     succeeds(&mut local.command("restore backup --stale"));
+    local.cluster.restart(Role::Ledger, 0).unwrap();
     catch_up(&local, "");
     succeeds(&mut local.command("restore ledger-0 --replace --stale"));
     assert_eq!(budgets(&local), [None], "the delete is undone");
