@@ -23,4 +23,5 @@ The cost is that a few callers get `UNKNOWN` for a write that has applied.
 
 `writes_that_reach_only_the_last_server_are_not_acknowledged`, in the simulator. Without the fix, 12 puts were acknowledged in 12 seeds.
 Our first two scripts passed without the fix. With round trips of 0.2 ms, hardly any other node's write was under way at the pause.
-The third counted every answer, and failed with the fix too, so it now counts the puts that stored something. We did not list the other answers, which we take for writes that change nothing.
+The third counted every answer, and failed with the fix too. The 31 that claimed a change all had ids, and came within 0.23 s, too soon for a recovery: they are repeats, which store nothing.
+So it counts every change without an id. The repeat of a write that ended as `UNKNOWN` gets its first reply, as a read gets its value.

@@ -164,11 +164,12 @@ impl World {
                 self.tally.add("writes that took 50 ms in a pause", (took > 50 * MILLI).into());
                 self.note_for_feed(&sent.key, &sent.write, &result);
                 let action = translate::action(&sent.write);
-                let is_stored = matches!(action, Action::Put { .. })
+                // The repeat of an id stores nothing.
+                let is_stored = !matches!(action, Action::Once { .. })
                     && result.as_ref().is_ok_and(|outcome| outcome.applied);
                 let running = (0..self.setup.servers).filter(|&s| self.is_running(Host::Server(s)));
                 let is_alone = is_stored && !self.map().owed.is_empty() && running.count() < 2;
-                self.tally.add("puts acknowledged with one server", is_alone.into());
+                self.tally.add("changes acknowledged with one server", is_alone.into());
                 let reply = translate::reply(&action, result);
                 // Its answer may come later, but it takes effect by its deadline or never.
                 self.write_ended(&open, self.now().min(open.deadline), sent, action, reply);

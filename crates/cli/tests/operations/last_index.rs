@@ -251,11 +251,17 @@ fn a_store_that_is_dropped_after_a_pause_hands_its_last_indexes_over() {
     let (address, life) = (heir.address(), heir.status().incarnation);
     let (resume, resumed) = mpsc::channel::<()>();
     let resumed = Mutex::new(resumed);
-    let mut pipeline = heir.pipeline(move || _ = resumed.lock().unwrap().recv_timeout(PATIENCE));
-    assert!(pipeline.arm());
-    pipeline.submit(0, Job::Count, Duration::ZERO);
-    pipeline.flush();
+    let mut pipeline = heir.pipeline(move || {
+        // If the node's thread is late, the one that serves all of this process's deadlines calls instead.
+        if thread::current().name() != Some("hotshard-alarm") {
+            _ = resumed.lock().unwrap().recv_timeout(PATIENCE);
+        }
+    });
     eventually("it is evicted", || {
+        pipeline.drain(&mut Vec::new());
+        pipeline.arm();
+        pipeline.submit(0, Job::Count, Duration::ZERO);
+        pipeline.flush();
         let status = local.cluster.status().unwrap_or_default();
         let nodes = status["node_list"].as_array();
         nodes.is_some_and(|nodes| nodes.iter().all(|node| node["address"] != address.to_string()))
@@ -294,7 +300,7 @@ fn a_store_that_is_dropped_before_it_has_seen_the_loss_hands_its_last_indexes_ov
     left.retain(|key, _| {
         homes[spared].contains(key) && !lost().all(|nth| homes[nth].contains(key))
     });
-    assert!(!left.is_empty());
+    assert!(left.len() >= 30, "only {} keys are left to lose", left.len());
     local.cluster.restart(Role::Node, 0).unwrap();
     eventually("it is back", || local.json("status")["nodes"] == 3);
 

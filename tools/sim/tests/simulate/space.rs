@@ -112,7 +112,7 @@ fn writes_that_reach_only_the_last_server_are_not_acknowledged() {
         plan
     });
     assert!(tally.counts.contains_key("bytes owed to a replica"));
-    assert_eq!(tally.counts.get("puts acknowledged with one server"), None);
+    assert_eq!(tally.counts.get("changes acknowledged with one server"), None);
 }
 
 /// The stewards delete while a server's loss has left nothing that a copy may take.

@@ -83,6 +83,7 @@ suite!(
     old_tables::a_whole_table_of_disputed_slots_costs_no_value,
     old_tables::a_doubled_slot_in_a_last_table_undoes_no_later_delete,
     old_tables::disputed_values_are_saved_from_both_tables,
+    old_tables::tables_that_barely_fit_never_crowd_the_pool,
     old_tables::tables_that_would_fill_the_pool_wait_for_room
 );
 suite!(

@@ -151,8 +151,28 @@ fn budget_after_a_wiped_spend(release: Release, choice: Option<&str>) -> Option<
     budget
 }
 
-/// The values are so short that the converted tables would take more room than the pool has.
+/// This frees about half of what the tables would grow by.
 pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
+    upgrade_a_full_pool(release, 90, |local| {
+        assert!(problems(local).contains("still being upgraded"));
+        tables_wait_for_room(local)
+    });
+}
+
+/// This frees about as much as they would grow by, so they may be converted or wait.
+pub fn tables_that_barely_fit_never_crowd_the_pool(release: Release) {
+    upgrade_a_full_pool(release, 150, |local| {
+        !problems(local).contains("still being upgraded") || tables_wait_for_room(local)
+    });
+}
+
+fn tables_wait_for_room(local: &Local) -> bool {
+    local.json("status")["warnings"].to_string().contains("would crowd the pool")
+}
+
+/// Fills a pool, and deletes `freed` values of 100 kB. The other values are so short that the tables
+/// take much of the pool.
+fn upgrade_a_full_pool(release: Release, freed: u32, is_settled: fn(&Local) -> bool) {
     const KEYS: usize = 600_000;
     let mut local = release.cluster_with("planner", |spec| {
         (spec.expected_keys, spec.memory) = (Some(KEYS as u64), 160 << 20);
@@ -171,8 +191,7 @@ pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
     put_all(&local, 1);
     let put_ballast = |nth: &usize| local.redis(0).set::<_, _, ()>(nth, vec![1; 100_000]);
     (0..).find(|nth| put_ballast(nth).is_err_and(|error| error.code() == Some("OOM")));
-    // This frees about half of what the tables would grow by.
-    eventually("some is deleted", || local.redis(0).del::<_, ()>(Vec::from_iter(0..90)).is_ok());
+    eventually("some is deleted", || local.redis(0).del::<_, ()>(Vec::from_iter(0..freed)).is_ok());
     eventually("there is room", || local.cluster.status().unwrap()["space"] == "Ample");
     begin_upgrade(&mut local);
     eventually("the new nodes serve", || {
@@ -182,10 +201,7 @@ pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
             .is_ok_and(|it| it["evictions"] == NODES && it["shards_recovering"] == 0)
     });
     put_all(&local, 2);
-    eventually("the other tables wait for room", || {
-        assert!(problems(&local).contains("still being upgraded"));
-        local.json("status")["warnings"].to_string().contains("would crowd the pool")
-    });
+    eventually("the tables that fit are converted", || is_settled(&local));
     let status = local.json("status");
     assert_eq!(
         status["space"],
