@@ -39,3 +39,8 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [nearly-empty-segments-give-a-gap](nearly-empty-segments-give-a-gap.md) | 2027-01-10 | A few restarts of memory servers gave an absent ledger a gap. |
 | [wait-for-a-restore-has-no-alert](wait-for-a-restore-has-no-alert.md) | 2027-01-10 | No metric showed that spends got `DATALOSS` for want of a restore. |
 | [dropped-ledger-gets-no-warning](dropped-ledger-gets-no-warning.md) | 2027-01-10 | `status` stopped warning of a ledger once its changes were dropped. |
+| [restore-lacks-ids-of-deleted-keys](restore-lacks-ids-of-deleted-keys.md) | 2027-01-10 | After `restore`, a spend on a key that was deleted in a gap was charged again. |
+| [replace-stores-nothing](replace-stores-nothing.md) | 2027-01-10 | `restore --replace` with the better ledger stored nothing (partly open). |
+| [delete-is-forgotten-during-a-scan](delete-is-forgotten-during-a-scan.md) | 2027-01-10 | A key that was deleted during a ledger's scan came back at a restore. |
+| [ledger-joins-during-a-load](ledger-joins-during-a-load.md) | 2027-01-10 | A ledger that joined during the load of an old dump lost its values. |
+| [ledger-alert-clears-by-itself](ledger-alert-clears-by-itself.md) | 2027-01-10 | The alert for a ledger that was down cleared after an hour. |

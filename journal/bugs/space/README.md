@@ -33,3 +33,4 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [conversions-wait-near-the-limit](conversions-wait-near-the-limit.md) | 2027-01-10 | A pool just under its limit was ample, but converted no table. |
 | [guess-outlives-its-reason](guess-outlives-its-reason.md) | 2027-01-10 | A pool with little data stayed crowded after `accept-loss`. |
 | [field-deletes-wait-for-room](field-deletes-wait-for-room.md) | 2027-01-10 | Open: a full pool refuses to delete some fields of a hash. |
+| [drain-leaves-a-ledgers-segments-short](drain-leaves-a-ledgers-segments-short.md) | 2027-01-10 | A drain ended before the segments that are kept for a ledger had moved. |
