@@ -43,7 +43,9 @@ def take_over(control, moves):
         def old_values():
             return sum(answer(c.nodes[0], "HS.MGET", 1_000_000, key) == [b"old"] for key in KEYS)
 
-        Connection(c.nodes[0]).surely([("SET", key, "old") for key in KEYS])
+        link = Connection(c.nodes[0])
+        for key in KEYS:  # The padding spreads the keys over several segments, and so over all servers.
+            link.surely([("SET", key, "old"), *[("SET", f"pad:{key}:{nth}", "x" * 500_000) for nth in range(2)]])
         for _ in range(200):  # A value that is often read stays in the node.
             answer(c.nodes[0], "MGET", *KEYS)
             rig.sleep(0.01)
@@ -63,7 +65,7 @@ def take_over(control, moves):
             moved = put_on(OLD_SIDE, c.process("moved", left.port + 20, *left.argv))
             c.list = c.list.replace(left.address, moved.address)
             moved.start("--coordinators", c.list)
-            rig.need(c.admin("replace", 0, moved.address).returncode == 0, "the move was refused")
+            rig.need(rig.wait(lambda: c.admin("replace", 0, moved.address).returncode == 0, 60), "the move was refused")
 
         ports = [it.port if it is left and not control else it.port + 10 for it in c.coordinators]
         c.list = ",".join(f"127.0.0.1:{port}" for port in ports)

@@ -10,7 +10,8 @@ from connection import Connection
 def case(control):
     with rig.Cluster(nodes=1, shards=4, memory="128MiB") as c:
         link, keys = Connection(c.nodes[0]), [f"key{it}" for it in range(16)]
-        link.surely([("SET", key, "value") for key in keys])
+        for key in keys:  # The padding spreads the keys over several segments, and so over all servers.
+            link.surely([("SET", key, "value"), *[("SET", f"pad:{key}:{nth}", "x" * 500_000) for nth in range(2)]])
         rig.need(all(it["segments"] + it["tables"] for it in c.status()["server_list"]), "a server is empty, and would not count")
 
         def is_served():
