@@ -293,7 +293,7 @@ pub fn witnesses(shared: &Shared) -> Vec<Account> {
     counting.filter(|it| [0, cluster].contains(&it.cluster)).cloned().collect()
 }
 
-fn has_majority(shared: &Shared) -> bool {
+pub fn has_majority(shared: &Shared) -> bool {
     witnesses(shared).len() >= usize::from(shared.roster.voters() / 2)
 }
 

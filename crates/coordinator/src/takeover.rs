@@ -16,6 +16,7 @@
 use std::io;
 use std::time::Duration;
 
+use hotshard_link::clock;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -107,10 +108,29 @@ async fn attempt(shared: &Shared, inherited: impl Fn() -> Position) -> io::Resul
     if outcome != Outcome::Done {
         return Ok(outcome);
     }
+    if shared.log.takeover().is_pending() && !majority_answers_afresh(shared).await {
+        return Ok(Outcome::OutOfReach);
+    }
     shared.log.note(|notes| notes.lineup.era += 1).await?;
     let era = shared.log.era();
     let to = Stamp { era, ..Stamp::default() };
     Ok(visit(shared, Raise { to, unless_past: (era, inherited()), mend: None }, inherited).await)
+}
+
+/// A marked era that no other coordinator hears of would shut them all out.
+async fn majority_answers_afresh(shared: &Shared) -> bool {
+    let (roster, since) = (&shared.roster, clock::now().moment);
+    let mut changes = roster.changes();
+    while restart::has_majority(shared) {
+        let is_fresh = |peer: &&Peer| {
+            peer.asked >= Some(since) && peer.present().is_some_and(|it| roster.is_counted_by(it))
+        };
+        if roster.others().iter().filter(is_fresh).count() >= usize::from(roster.voters() / 2) {
+            return true;
+        }
+        changes.changed().await.ok();
+    }
+    false
 }
 
 /// Where the newest log ends that any coordinator has, without what it has added to a fork.

@@ -103,6 +103,7 @@ fn two_end_a_takeover_although_the_third_has_died_before_an_election() {
     let (mut group, _servers, mut witness) = with_copies(3);
     formed(&group);
     let servers = group.cluster.servers.clone();
+    come_to_rest(&group, &[0, 1, 2]);
     group.kill_all();
     cut(&group, &[0, 1, 2], &servers);
     group.slow_disk(2);
@@ -111,6 +112,27 @@ fn two_end_a_takeover_although_the_third_has_died_before_an_election() {
     eventually("two take part", || (0..2).all(takes_part).then_some(()));
     group.kill(2);
     heal(&group, &[0, 1], &servers);
+    witness.commit(&group);
+}
+
+#[test]
+fn one_that_is_alone_marks_no_era_that_its_folder_could_take_with_it() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    formed(&group);
+    let servers = group.cluster.servers.clone();
+    come_to_rest(&group, &[0, 1, 2]);
+    group.kill_all();
+    cut(&group, &[0, 1, 2], &servers);
+    (0..3).for_each(|id| group.start(id));
+    group.leader();
+    come_to_rest(&group, &[0, 1, 2]);
+    (1..3).for_each(|id| group.kill(id));
+    std::thread::sleep(A_WHILE);
+    heal(&group, &[0, 1, 2], &servers);
+    std::thread::sleep(A_WHILE);
+    group.kill(0);
+    group.wipe(0);
+    group.start_all();
     witness.commit(&group);
 }
 

@@ -308,6 +308,24 @@ fn copies_at_new_addresses_are_refused_by_the_last_server_to_answer() {
     start_copies_that_a_late_server_refuses(true);
 }
 
+#[test]
+fn two_of_three_that_have_moved_go_on_with_a_stand_in() {
+    let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
+    let (_, mut servers) = form_behind_proxies(&mut old, 3, &Arc::default(), &mut witness);
+    pause_at_rest(&old, |_, _| true);
+    old.kill_all();
+    drop(servers.remove(0));
+    for id in 0..3 {
+        copy_folder(&old.folder(id), &new.folder(id));
+        new.start(id);
+    }
+    new.leader();
+    come_to_rest(&new, &[0, 1, 2]);
+    new.kill(2);
+    let _stand_in = memory_server(&old.cluster.servers[0]);
+    witness.commit(&new);
+}
+
 /// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
 #[test]
 fn a_folder_that_is_lost_does_not_let_a_replaced_run_count_again() {
