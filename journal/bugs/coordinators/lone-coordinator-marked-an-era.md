@@ -6,6 +6,7 @@ Date: 2027-01-10
 
 An independent test of the coordinators found it, and 0.4.0 has it too. A takeover is pending, and two of three coordinators go down. The servers return, and the third marks a new era. It then loses its folder.
 All three were refused for good, even with `--vouch`, in 4 of 5 runs. No answer was wrong.
+The fix for [late servers](late-server-was-not-compared.md) had exposed coordinators that all move to it as well.
 
 ## The cause
 

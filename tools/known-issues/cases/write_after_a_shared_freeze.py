@@ -1,0 +1,48 @@
+"""A node and a memory server are frozen with their clocks while the coordinators restart. At the thaw, packets to the other
+servers are lost for 0.5 s.
+
+Right: the writes that were sent to the node at the start are refused. --control: the server is not frozen.
+"""
+
+import subprocess
+
+import rig
+from clocks import Clocks
+from connection import Connection
+
+KEYS = [f"budget:{n}" for n in range(8)]
+FROZEN = 4242  # the node's group
+CUT = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {FROZEN} tcp dport %s drop; }}; }}"
+
+
+def case(control):
+    c = rig.Cluster(nodes=2, bare=1, memory="128MiB")
+    node = c.nodes[2]
+    node.wrapper = ["setpriv", f"--regid={FROZEN}", "--keep-groups"]
+    frozen = [Clocks(c, it, freezes=True) for it in ([node] if control else [node, c.servers[0]])]
+    with c:
+        other, clients = Connection(c.nodes[0]), [Connection(node) for _ in KEYS]
+        for client, key in zip(clients, KEYS, strict=True):
+            client.surely([("SET", key, 1000)])
+        rig.sleep(2.5)
+        for clocks in frozen:
+            clocks.check()
+            clocks.freeze()
+        for client, key in zip(clients, KEYS, strict=True):
+            client.send([("GET", key), ("SET", key, 1000)] * 8)
+        for coordinator in c.coordinators:
+            coordinator.term()
+            coordinator.start()
+            rig.sleep(1.2)
+        other.surely([("HS.SPEND", key, 400, "auction") for key in KEYS])
+        subprocess.run(["nft", CUT % f"{rig.SERVER + 1}-{rig.SERVER + 2}"], check=True)
+        for clocks in reversed(frozen):
+            clocks.thaw()
+        rig.sleep(0.5)
+        subprocess.run(["nft", "delete table ip cut"], check=True)
+        applied = sum([client.read() for _ in range(16)].count("OK") for client in clients)
+        left = other.surely([("GET", key) for key in KEYS])
+    return left != [b"600"] * len(KEYS), f"{applied} of 64 old SETs applied, and {left.count(b'1000')} of 8 spends are undone"
+
+
+rig.main(case)
