@@ -32,7 +32,7 @@ const LEAST_STEP: Duration = Duration::from_millis(5);
 const WATCH: Duration = Duration::from_millis(70);
 /// Drift alone adds up to less than this between two readings.
 const FREEZE: Duration = Duration::from_millis(50);
-/// How long a write waits for a second server's clock, since the first may have been frozen with this node.
+/// How long a write waits at least for a second server's clock, since the first may have been frozen with this node.
 const SECOND_OPINION: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,8 +115,13 @@ impl MissedTime {
         if self.watched < moment {
             self.watching = Every::default();
         }
-        let needs_no_second =
-            || self.shown_by_pool() == Moment::NEVER || now - moment >= SECOND_OPINION;
+        // A second server that was heard until just now may be silent only because of the freeze.
+        let has_no_second =
+            || self.shown_by_two == Moment::default() || now - self.shown_by_two >= REQUEST_LIMIT;
+        let needs_no_second = || {
+            self.shown_by_pool() == Moment::NEVER
+                || now - moment >= SECOND_OPINION && has_no_second()
+        };
         moment <= self.known_until().min(self.shown_by_pool())
             && (moment <= self.shown_by_two || needs_no_second())
     }
@@ -338,6 +343,17 @@ mod tests {
         missed.heard(OTHERS[0], at(4152), [at(150), at(152)]);
         assert!(missed.check_until(at(150), at(152)));
         assert_eq!(missed.frozen_since(at(150)), Duration::from_secs(4));
+    }
+
+    #[test]
+    fn a_second_server_that_falls_silent_is_waited_for_as_long_as_a_write_lasts() {
+        let mut missed = MissedTime::default();
+        for witness in [FIRST, OTHERS[0]] {
+            missed.heard(witness, at(100), [at(100), at(100)]);
+        }
+        missed.heard(FIRST, at(150), [at(150), at(150)]);
+        assert!(!missed.check_until(at(150), at(1000)));
+        assert!(missed.check_until(at(150), at(100) + REQUEST_LIMIT));
     }
 
     #[test]
