@@ -13,15 +13,19 @@ After [a rejoin](old-writes-after-a-rejoin.md), a write waited for the clock of 
 
 ## The fix
 
-The write waits for two servers' clocks, or for one and 250 ms (`MissedTime::check_until`). Without that bound, a node that reaches only one server could send no write.
+The write waits for two servers' clocks (`MissedTime::check_until`). That wait needs a bound, or a node that reaches only one server could send no write.
+
+Our first bound was 250 ms (8a29c450). A second independent test passed it with 0.1 s of lost packets at the thaw, in 10 of 10 runs.
+So the wait now also lasts until 1.8 s after a second server was last heard, by which time a write from the thaw has been refused. With cuts of 0.1 to 2.5 s, no old write applied in 5 runs.
 
 ## The test
 
 `a_write_waits_for_a_second_server_in_case_the_first_was_frozen_too` in `missed_time.rs`. The tester's script then showed the bug in 0 of 12 runs, beside 4 of 12 without the fix.
+The case `write_after_a_shared_freeze` has the lost packets.
 
 ## What it cost, and what is left
 
-The first write on a session, and one after a steward's frames were held up, waits for the second fastest server. With only one server in reach it waits 250 ms.
-A freeze still goes unseen at first if two servers shared it, or if no other answers in that time.
-A second independent test showed the latter with 0.1 s of lost packets at the thaw, and the case `write_after_a_shared_freeze` has it. All 64 old `SET`s apply.
-The next fix to try is to let the bound release only writes that were made after the doubt arose, and to refuse older ones. It was not tried.
+The first write on a session, and one after a steward's frames were held up, waits for the second fastest server. With only one server in reach it waits 250 ms,
+or is refused if the last of the others fell silent in the 1.8 s before.
+
+A freeze still goes unseen at first if two servers shared it. `a_write_is_held_although_two_servers_shared_the_freeze` is expected to fail. Waiting for every server would stop such writes whenever one is away.

@@ -48,3 +48,4 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [restarts-with-one-server-left](restarts-with-one-server-left.md) | 2027-01-10 | With under half of the servers, a coordinator that restarted granted no lease. |
 | [stale-stamp-on-the-host](stale-stamp-on-the-host.md) | 2027-01-10 | A stale stamp on the host let an older folder vote, and a good one could be lost. |
 | [takeover-with-no-leader](takeover-with-no-leader.md) | 2027-01-10 | A pending takeover never ended if a coordinator died before the election (partly open). |
+| [lone-coordinator-marked-an-era](lone-coordinator-marked-an-era.md) | 2027-01-10 | A lone coordinator ended a takeover, and its era shut the others out. |

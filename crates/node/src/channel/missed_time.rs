@@ -356,6 +356,20 @@ mod tests {
         assert!(missed.check_until(at(150), at(100) + REQUEST_LIMIT));
     }
 
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the third has yet to answer")]
+    fn a_write_is_held_although_two_servers_shared_the_freeze() {
+        let mut missed = MissedTime::default();
+        for witness in [FIRST, OTHERS[0], OTHERS[1]] {
+            missed.heard(witness, at(100), [at(100), at(100)]);
+        }
+        for frozen in [FIRST, OTHERS[0]] {
+            missed.heard(frozen, at(150), [at(150), at(150)]);
+        }
+        assert!(!missed.check_until(at(150), at(151)), "the third has yet to answer");
+    }
+
     #[test]
     fn a_fast_clock_that_comes_back_beside_two_servers_neither_shows_a_freeze_nor_hides_one() {
         for (returning, frozen) in [(FIRST, 0), (FIRST, 900), (SECOND, 0), (SECOND, 900)] {
