@@ -67,6 +67,9 @@ pub struct Head {
     pub doubts: Doubts,
     #[serde(deserialize_with = "database::appended")]
     pub rival: Option<Rival>,
+    /// The ids of the map's runs that were made from this folder. They stay its own if it moves and so gets another name.
+    #[serde(deserialize_with = "database::appended")]
+    pub own_runs: Vec<u64>,
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
@@ -283,6 +286,7 @@ impl Writer {
             file: None,
             doubts: Doubts::default(),
             rival: None,
+            own_runs: Vec::new(),
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;

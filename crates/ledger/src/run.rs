@@ -255,7 +255,13 @@ impl Parts<'_> {
         let era = Stamp { cluster, version: delivery.last_forfeit };
         let is_first_era = era.version == MapVersion(0);
         head.rival.take_if(|it| it.era != era);
-        for run in restores.runs_of_any(self.selection).filter(|run| run.folder != name) {
+        let (own, others): (Vec<_>, Vec<_>) = restores
+            .runs_of_any(self.selection)
+            .partition(|run| run.folder == name || head.own_runs.contains(&run.id));
+        if !own.is_empty() {
+            head.own_runs = own.iter().map(|run| run.id).collect();
+        }
+        for run in others {
             // Before a cluster's first era, a folder has only what it has brought from another.
             let is_whole_here = head.is_whole && head.standing.whole_since.cluster == cluster;
             let has_no_past = is_first_era && (is_whole_here || scanned.cluster == cluster);

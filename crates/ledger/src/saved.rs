@@ -7,7 +7,7 @@ use anyhow::Result;
 use hotshard_format::feed::{Group, Position};
 use hotshard_format::slot::Fingerprint;
 use hotshard_format::time::UnixMillis;
-use hotshard_map::{Doubts, Map};
+use hotshard_map::{Doubts, Map, Run};
 
 use crate::Selection;
 use crate::feed::{Blocks, name_of};
@@ -47,6 +47,7 @@ pub struct Saved {
     position: Position,
     doubts: Doubts,
     rival: Option<Rival>,
+    own_runs: Vec<u64>,
     values: Values,
     unfolded: foldhash::HashMap<Vec<u8>, Row>,
     /// The block after those.
@@ -74,11 +75,17 @@ impl Saved {
             position: head.position,
             doubts: head.doubts,
             rival: head.rival,
+            own_runs: head.own_runs,
             feed,
             values,
             unfolded,
             end: end.min(head.blocks.end),
         })
+    }
+
+    /// Whether the run was made from this folder, here or before it moved.
+    pub fn has_made(&self, run: &Run) -> bool {
+        run.folder == self.identity || self.own_runs.contains(&run.id)
     }
 
     /// The cluster that the ledger last followed.

@@ -64,7 +64,7 @@ impl Checks<'_> {
             guard != Some(Guard::Replaced),
             "a restore with --replace has not ended; run that again"
         );
-        let mut others = restores.runs_of_any(keys).filter(|run| run.folder != saved.identity);
+        let mut others = restores.runs_of_any(keys).filter(|run| !saved.has_made(run));
         ensure!(
             !others.any(|run| !run.has_ended || guard.is_none()),
             "these keys have been given another ledger's values, which do not go with this one's ids; \

@@ -114,7 +114,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
     let overrules = guard == Guard::Replaced
         && restores
             .runs_of_any(&keys)
-            .any(|it| it.folder != saved.identity || it.overrules && !it.has_ended);
+            .any(|it| !saved.has_made(it) || it.overrules && !it.has_ended);
     if overrules {
         checks.expect_own_values()?;
     }
