@@ -367,7 +367,8 @@ impl Segments {
         let most = most_of_feed(&ctx.map);
         let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let can_avoid = |&server: &_| ctx.map.has_pair(usable().filter(|it| *it != server));
-        let keeps_apart = ample && !is_lean && most > 1;
+        // Those that are set aside are extra ones too, and would fill a small pool.
+        let keeps_apart = ample && !is_lean && (2..=most_extra).contains(&most);
         let mut unavoided = Vec::new();
         if keeps_apart {
             unavoided = self.reserve_for_feed(most, usable().filter(can_avoid).collect());
@@ -477,13 +478,14 @@ mod tests {
         ctx
     }
 
-    #[test]
-    fn the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server() {
+    const SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
+
+    /// The segments that a steward asks for while a ledger is away, once the feed has begun to use one.
+    fn replenished(region_bytes: u64) -> Segments {
         let (mut ctx, mut segments) = (with_an_absent_ledger(), Segments::default());
-        let servers = [1, 2, 3].map(ServerId);
-        for id in servers {
+        for id in SERVERS {
             let (address, incarnation, swept, berth) = Default::default();
-            let (region_bytes, up, draining) = (1 << 30, true, false);
+            let (up, draining) = (true, false);
             let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
             ctx.map.servers.insert(id, row);
         }
@@ -496,7 +498,7 @@ mod tests {
             segments.replenish(&mut ctx, true);
             let Some(Proposal::Allocate { avoid, .. }) = ctx.proposals.pop() else { break };
             for avoided in avoid {
-                let others = servers.into_iter().filter(|it| Some(*it) != avoided).take(2);
+                let others = SERVERS.into_iter().filter(|it| Some(*it) != avoided).take(2);
                 let replicas = others.map(|server| Extent { server, offset: 0 }).collect();
                 let row =
                     Segment { born: MapVersion(0), replicas, state: SegmentState::Open(ctx.me) };
@@ -509,10 +511,34 @@ mod tests {
             ctx.map.members.get_mut(&ctx.me).unwrap().allocations = round + 1;
         }
         assert!(!segments.stale, "it goes on asking");
-        for (server, is_feed) in servers.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        segments
+    }
+
+    #[test]
+    fn a_small_pool_sets_no_segment_aside_for_an_absent_ledger() {
+        assert_eq!(replenished(16 << 20).open.iter().filter(|it| it.is_for_feed()).count(), 1);
+    }
+
+    #[test]
+    fn the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server() {
+        assert_each_can_avoid_any_server(&replenished(1 << 30));
+    }
+
+    /// A known issue: there they share segments in each pause of a server, which uses up the ledger's room.
+    #[test]
+    #[should_panic(expected = "cannot avoid")]
+    fn they_can_in_a_small_pool_too() {
+        assert_each_can_avoid_any_server(&replenished(16 << 20));
+    }
+
+    fn assert_each_can_avoid_any_server(segments: &Segments) {
+        for (server, is_feed) in SERVERS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
             let mut own =
                 segments.open.iter().filter(|it| (it.stream == Some(Stream::Feed)) == is_feed);
-            assert!(own.any(|it| !it.is_on(server)), "{server}, {is_feed}");
+            assert!(
+                own.any(|it| !it.is_on(server)),
+                "it cannot avoid {server}, and is the feed: {is_feed}"
+            );
         }
     }
 
