@@ -41,3 +41,9 @@ The test is `the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_a
 An independent test left 10 MB of changes for a stopped ledger in a pool that was 3% live and about half garbage. The drain, pause or kill of one server then dropped the ledger.
 By the code, the pool is short of room for a moment without that server, and the feed's share falls to 1/128 before the cleaner has freed anything. No fix was tried: waiting for the cleaner could make writes wait for a ledger.
 `tools/known-issues/cases/garbage_drops_an_absent_ledger.py` shows it at times.
+
+## What setting segments aside broke
+
+An independent test stopped the ledger of an empty pool of three servers of 72 MiB. The further segments made it `Full`, and every spend was refused.
+They now count as a steward's extra spares, of which all nodes together may have a sixteenth of the pool. So a pool with under 48 segments for each node sets none aside, and pauses can still drop its ledger.
+`a_small_pool_sets_no_segment_aside_for_an_absent_ledger` tests the first, and `they_can_in_a_small_pool_too` is expected to fail.

@@ -26,6 +26,11 @@ The check for other values covers the kind and the expiry time.
 
 `a_ledger_that_joins_during_the_load_of_an_old_dump_keeps_its_values` and `a_new_cluster_that_has_another_expiry_time_has_another_value` in `crates/cli/tests/operations/ledger/restoring.rs`.
 
+## Still open
+
+A further test paused the load until the ledger had joined and been restored. The rows that it had queued were then stored, since no key was guarded any more: 56 to 86 of 3,000, in 4 of 4 runs.
+The condition would have to name the era of the dump. That was not tried. The case `paused_load_passes_a_restore` shows it.
+
 ## The cost
 
 Such a load must be run again. `Condition` has one more variant, which is hidden from the library's documentation.

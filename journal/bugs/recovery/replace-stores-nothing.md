@@ -27,10 +27,15 @@ An independent test of commit 6c494ecd found that `--replace` now deleted every 
 It also rolled keys back after another's restore that had stored nothing. Now only values from before the era are kept, only the other's keys go back, and only a key that a restore made is deleted.
 In a cluster's first era, a folder that brought no values needs `--stale`, and so does one whose prefixes have changed. `a_ledger_that_brought_nothing_to_a_new_cluster_replaces_nothing` tests the first.
 
+A further test found that the new name made a folder that was moved to another disk a rival of its own restore. `restore` then advised `--replace`, which undid every spend since the loss, in 2 of 2 runs.
+A ledger now stores the ids of the runs that it has seen under its name, and those stay its own. `a_folder_that_has_moved_takes_its_own_restore_for_no_rivals` tests that.
+A folder that is moved before its ledger has seen the run still counts as a copy, since nothing tells it from one.
+
 ## Still open
 
 `--replace` goes back to the loss, so it also undoes a `SET` or a `DEL` from between the loss and the other's restore. It did so before, for keys whose changes were in the feed. The map does not say when a run began. `replacing_anothers_restore_undoes_no_delete_from_before_that` is expected to fail.
-A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
+A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. One that joins a new cluster after the other's restore cannot tell which keys that made.
+`a_ledger_that_was_restored_first_can_replace_a_later_restore` and `a_ledger_that_joins_after_anothers_restore_can_replace_it` are expected to fail. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
 
 ## The test
 

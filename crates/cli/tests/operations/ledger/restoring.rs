@@ -429,6 +429,79 @@ fn a_ledger_can_replace_the_restore_of_its_own_backup() {
     assert_eq!(budgets(&local), [Some(100)]);
 }
 
+#[test]
+fn a_folder_that_has_moved_takes_its_own_restore_for_no_rivals() {
+    let mut local = with_dead_ledger();
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    settle(&local);
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore ledger-0"));
+    write(&local, &["DECRBY budget:0 400"]);
+    settle(&local);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    let moves = "cp -a ledger-0 moved && rm -r ledger-0 && mv moved ledger-0";
+    succeeds(Command::new("sh").args(["-c", moves]).current_dir(&local.dir));
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    write(&local, &["DECRBY budget:0 500"]);
+    settle(&local);
+    succeeds(&mut local.command("restore ledger-0"));
+    succeeds(&mut local.command("restore ledger-0 --replace"));
+    assert_eq!(budgets(&local), [Some(100)]);
+}
+
+/// A cluster with the folder `ledger-0`, which has two keys of 1000, and the running ledger `good`. That has only
+/// scanned, after `key:0` fell to 100 and `key:1` was deleted.
+fn with_a_better_ledger() -> (Local, Running) {
+    let mut local = Local::with(|spec| spec.ledger = vec!["key:".into()]);
+    write(&local, &["MSET key:0 1000 key:1 1000"]);
+    tail(&local, "ledger-0", 2);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&local, &["DECRBY key:0 900", "DEL key:1"]);
+    let good = super::scanned(&local, "--data good");
+    (local, good)
+}
+
+/// Whether `restore good --replace` is refused, or else gives that ledger's values.
+fn is_replaced_or_refused(local: &Local) -> bool {
+    let done = local.command("restore good --replace").output().unwrap();
+    let keys: [Option<i64>; 2] = ask(&mut local.redis(0), "MGET key:0 key:1");
+    !done.status.success() || keys == [Some(100), None]
+}
+
+/// A known issue: a row that is of the present era keeps no value of its own.
+#[test]
+#[should_panic(expected = "the other's values stay")]
+fn a_ledger_that_was_restored_first_can_replace_a_later_restore() {
+    let (mut local, _good) = with_a_better_ledger();
+    lose_all(&mut local);
+    let await_sets = |least| {
+        eventually("the better ledger has followed", || {
+            let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
+            text.matches(r#""op":"set""#).count() >= least
+        })
+    };
+    succeeds(&mut local.command("restore good"));
+    await_sets(1);
+    succeeds(&mut local.command("restore ledger-0 --stale --replace"));
+    await_sets(3);
+    assert!(is_replaced_or_refused(&local), "the other's values stay");
+}
+
+/// A known issue: it cannot tell a key that the other's restore made from a client's.
+#[test]
+#[should_panic(expected = "the other's values stay")]
+fn a_ledger_that_joins_after_anothers_restore_can_replace_it() {
+    let (Local { cluster, dir }, good) = with_a_better_ledger();
+    drop((good, cluster));
+    let new = Local::start();
+    for folder in ["ledger-0", "good"] {
+        fs::rename(dir.path().join(folder), new.path(folder)).unwrap();
+    }
+    succeeds(&mut new.command("restore ledger-0"));
+    let _good = super::scanned(&new, "--data good");
+    assert!(is_replaced_or_refused(&new), "the other's values stay");
+}
+
 /// A known issue: it goes back to the loss, and not just to the other's restore.
 #[test]
 #[should_panic(expected = "the delete is undone")]
