@@ -93,14 +93,6 @@ pub fn follow_pool(shared: &Shared, state: &State, mut pool: Pool) {
         own.excused.contains(outage) || is_alone && !pool.has(outage.0)
     };
     pool.excused = state.outages().filter(is_excused).collect();
-    if takeover.is_pending() {
-        // The takeover waits for these, so it must go on looking at their sockets.
-        let awaited = Vec::from_iter(
-            state.outages().filter(|it| !pool.has(it.0) && !pool.excused.contains(it)),
-        );
-        let is_awaited = |(_, server): &&(String, u64)| awaited.iter().any(|it| it.0 == *server);
-        pool.servers.extend(own.servers.iter().filter(is_awaited).cloned());
-    }
     if pool.version >= own.version && pool != (Pool { version: pool.version, ..own }) {
         shared.log.note_soon(|notes| notes.lineup.pool = pool.clone());
     }

@@ -43,7 +43,7 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [woken-majority-gave-up-on-the-pool](woken-majority-gave-up-on-the-pool.md) | 2027-01-08 | Replaced coordinators that woke went on if one visit to the pool failed. |
 | [woken-majority-outran-the-pool](woken-majority-outran-the-pool.md) | 2027-01-07 | Replaced coordinators committed an entry on waking, before the pool could object. |
 | [copy-in-a-seat-that-was-left](copy-in-a-seat-that-was-left.md) | 2027-01-10 | A copy that passed for an heir let both sides of a cut serve. |
-| [late-server-was-not-compared](late-server-was-not-compared.md) | 2027-01-10 | Coordinators that waited for the last servers did not compare their stamps. |
+| [late-server-was-not-compared](late-server-was-not-compared.md) | 2027-01-10 | Coordinators that waited for the last servers did not compare their stamps (the fix left an outage open). |
 | [older-folders-passed-their-hosts-stamps](older-folders-passed-their-hosts-stamps.md) | 2027-01-10 | Two older folders passed their hosts' stamps, and overwrote the third's log. |
 | [restarts-with-one-server-left](restarts-with-one-server-left.md) | 2027-01-10 | With under half of the servers, a coordinator that restarted granted no lease. |
 | [stale-stamp-on-the-host](stale-stamp-on-the-host.md) | 2027-01-10 | A stale stamp on the host let an older folder vote, and a good one could be lost. |

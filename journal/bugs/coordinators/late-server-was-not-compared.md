@@ -29,8 +29,10 @@ While coordinators that have all rebooted or moved wait for a server, they refus
 
 The same test found that a plain `remove` ended that wait, so that both sides served. It had the same cause, since only a pending takeover refuses it. Its script now gets the refusal, with and without `--lose-data`.
 
-## A fault of the fix
+## A fault of the fix, which is open
 
 A second independent test found that a stand-in no longer ended the wait once one of the moved coordinators had died, in 3 of 3 runs. In a pending takeover, the entry that puts the stand-in into the map needs every coordinator.
-The takeover now ends without that entry, if another process answers at the socket of each server that is unread. Serving still waits until the map has the stand-in and that is marked.
-The test is `stamps::seats::two_of_three_that_have_moved_go_on_with_a_stand_in`. It failed on the first try, because its dead server held nothing and so was no longer visited. A pending takeover now goes on visiting such a server.
+We let the takeover end without that entry, if another process had answered at the socket of each server that was unread (46bdbfce). A third test showed that this lost acknowledged writes, in 4 of 4 runs:
+a server stayed marked as gone, so a later round counted it without having read the stamp of its successor, which the original coordinators were using.
+That is undone. Counting only what the same round has read should be safe, but was not tried. Until then such a wait needs the third coordinator, or `--vouch`.
+`stamps::seats::two_of_three_that_have_moved_go_on_with_a_stand_in` is expected to fail.

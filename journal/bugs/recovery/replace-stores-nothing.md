@@ -29,7 +29,7 @@ In a cluster's first era, a folder that brought no values needs `--stale`, and s
 
 A further test found that the new name made a folder that was moved to another disk a rival of its own restore. `restore` then advised `--replace`, which undid every spend since the loss, in 2 of 2 runs.
 A ledger now stores the ids of the runs that it has seen under its name, and those stay its own. `a_folder_that_has_moved_takes_its_own_restore_for_no_rivals` tests that.
-A folder that is moved before its ledger has seen the run still counts as a copy, since nothing tells it from one.
+A folder that is moved before its ledger has seen the run still counts as a copy, since nothing tells it from one. `a_folder_that_moves_before_it_has_seen_its_restore_knows_it_too` is expected to fail.
 
 ## Still open
 

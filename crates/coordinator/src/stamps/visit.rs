@@ -44,9 +44,9 @@ pub struct Round {
     pub is_decisive: bool,
     /// Fewer than half have.
     pub is_blind: bool,
-    /// The test for a map that may have forked. Every server in it has shown a sound stamp, or those that
-    /// have not are fewer than those with an entry, and are gone unless a coordinator remains. One that was
-    /// added in the fork has no entry, and one that was down and empty before the fork is not counted.
+    /// The test for a map that may have forked. Every server in it has shown a sound stamp, or a coordinator
+    /// remains and those that have not are fewer than those with an entry. One that was added in the fork has
+    /// none, and one that was down and empty before the fork is not counted.
     pub outweighs_the_rest: bool,
 }
 
@@ -58,18 +58,15 @@ pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
     let excused = pool.excused.iter().filter(|(it, _)| !servers.contains_key(it)).count();
     let unread = pool.listed - servers.len() - excused;
     let is_majority = servers.len() > pool.servers.len() / 2 || pool.listed == 0;
-    let one_remains = unread > 0 && seat::one_remains(shared);
-    // A fork may lack the witnesses for the entry that would replace these.
-    let is_gone = |it: &u64| !servers.contains_key(it) && shared.stamps.server(*it).is_gone;
-    let gone = pool.servers.iter().filter(|(_, it)| is_gone(it)).count();
+    let leaves_no_rival = unread == 0 || seat::one_remains(shared);
     Round {
         stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
         least_era: found.iter().map(|(_, it)| it.era).min(),
         is_majority,
-        is_decisive: is_majority && (unread == 0 || one_remains),
+        is_decisive: is_majority && leaves_no_rival,
         is_blind: servers.len() * 2 < pool.servers.len(),
         outweighs_the_rest: unread == 0 && !servers.is_empty()
-            || unread < with_an_entry && (unread <= gone || one_remains)
+            || unread < with_an_entry && leaves_no_rival
             || pool.listed == 0,
     }
 }

@@ -429,6 +429,23 @@ fn a_ledger_can_replace_the_restore_of_its_own_backup() {
     assert_eq!(budgets(&local), [Some(100)]);
 }
 
+fn move_the_folder(local: &Local) {
+    let moves = "cp -a ledger-0 moved && rm -r ledger-0 && mv moved ledger-0";
+    succeeds(Command::new("sh").args(["-c", moves]).current_dir(&local.dir));
+}
+
+/// A known issue: nothing tells it from a copy.
+#[test]
+#[should_panic(expected = "it is taken for a rival's")]
+fn a_folder_that_moves_before_it_has_seen_its_restore_knows_it_too() {
+    let mut local = with_dead_ledger();
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    move_the_folder(&local);
+    let said = local.command("restore ledger-0 --stale").output().unwrap().stderr;
+    assert!(!String::from_utf8_lossy(&said).contains("add --replace"), "it is taken for a rival's");
+}
+
 #[test]
 fn a_folder_that_has_moved_takes_its_own_restore_for_no_rivals() {
     let mut local = with_dead_ledger();
@@ -439,8 +456,7 @@ fn a_folder_that_has_moved_takes_its_own_restore_for_no_rivals() {
     write(&local, &["DECRBY budget:0 400"]);
     settle(&local);
     local.cluster.kill(Role::Ledger, 0).unwrap();
-    let moves = "cp -a ledger-0 moved && rm -r ledger-0 && mv moved ledger-0";
-    succeeds(Command::new("sh").args(["-c", moves]).current_dir(&local.dir));
+    move_the_folder(&local);
     local.cluster.restart(Role::Ledger, 0).unwrap();
     write(&local, &["DECRBY budget:0 500"]);
     settle(&local);
