@@ -234,3 +234,11 @@ fn the_first_seeds_pass_whatever_size_a_load_announces() {
         plan
     });
 }
+
+/// A known issue. A slot is wiped in one table, and in the other while its mend is on the way. The steward takes it
+/// for lost, and gives the key a second slot. Only this seed is known to hit that moment.
+#[test]
+#[should_panic(expected = "Linearizable")]
+fn a_mend_that_is_on_its_way_brings_no_slot_back_that_was_taken_for_lost() {
+    assert_passes(1, |_| Plan::random(210_240).with_damaged_tables());
+}
