@@ -42,6 +42,7 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [figures-release-4](figures-release-4.md) | 2027-01-08 | Runs of full length for 0.4.0 against Valkey Cluster, beside 0.3.0, the first version and the model. Replaced by [figures-release-4-guided](figures-release-4-guided.md). |
 | [figures-release-4-again](figures-release-4-again.md) | 2027-01-09 | Full shape on the last code of 0.4.0: the library and the port pass 5M, and Valkey Cluster fails 3.5M. Replaced by [figures-release-4-guided](figures-release-4-guided.md). |
 | [final-check-0.4.0](final-check-0.4.0.md) | 2027-01-08 | Every scenario, the seeds and the promises on the last code. |
+| [final-check-0.5.0](final-check-0.5.0.md) | 2027-01-10 | The checks of the last code of 0.5.0, and what its fixes cost. |
 | [margins-of-the-scenarios](margins-of-the-scenarios.md) | 2027-01-08 | Which fault scenarios come nearest to their limits on time, and what gave them slack. |
 | [breaking-early-rounds-and-upgrades](breaking-early-rounds-and-upgrades.md) | 2027-01-09 | Whether early ends of cleaning rounds, the held reader and cleaning in an upgrade hold, and the last promise check. |
 | [breaking-disputes](breaking-disputes.md) | 2027-01-09 | Whether disputed slots, a crowded pool, announced loads and the last changes hold, two wrong answers in an upgrade, and a check of the promises that is kept. |

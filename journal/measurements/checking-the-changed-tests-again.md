@@ -64,4 +64,6 @@ The likeliest come first.
 ## What was done about it
 
 The simulator keeps the lacking shards with each probe. `copies_beside_running_coordinators` reads for 3 s and needs its writes, and `ids_refused_after_move` allows a tenth of refusals and gives a stop two minutes.
-`the_logs_bear_out…` counts evictions from before each kill, `the_forgotten_ids…` waits on progress, and `a_refund…` repeats its first round. `second_header_with_a_digit` checks the message. The other findings stand.
+`the_logs_bear_out…` counts evictions from before each kill, `the_forgotten_ids…` waits on progress, and `a_refund…` repeats its first round. `second_header_with_a_digit` checks the message.
+Later, the simulator's excuse for `DATALOSS` was made to begin at the first damage or lost server, `the_logs_bear_out…` got its stricter wait back, and `keep` got a test.
+`short_pause_disconnects` got a limit on its tries, `expired_fields_keep_a_pool_full` demands its `OOM`, and the ledger's tests and `a_refund…` got their remedies. Only `firewall_ends_a_last_index` and the doubts about slow hosts remain.

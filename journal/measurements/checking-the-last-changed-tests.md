@@ -42,3 +42,8 @@ The likeliest come first.
 ## Tests that prove little
 
 `firewall_resets_links_to_the_pool` reads no key. `join_before_names_resolve` also passes without its fix. `field_deletes_wait_for_room` takes any error for the bug, and `heavy-kill-while-cleaning` excuses any number of refusals.
+
+## What was done about it
+
+The run with 150 values is back as `tables_that_barely_fit_never_crowd_the_pool`, and passed 6 of 6. The count of writes on one server covers every change without an id. The remedies for the two cases about coordinators,
+the takeover, the ledger's two tests and the dropped `Store` were applied. Nobody else has read those edits, or the tests that were added after this reading.

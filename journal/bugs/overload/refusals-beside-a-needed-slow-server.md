@@ -6,13 +6,14 @@ Found by a sweep of the simulator.
 
 ## How it shows
 
-Three of 3,125 seeds with `--slow` ended a request in a `TRYAGAIN` that nothing excused. No answer was wrong.
+Five of 5,625 seeds with `--slow` ended a request in a `TRYAGAIN` that nothing excused. No answer was wrong.
 
 | Seed | The slow server | Why the pool needed it |
 |---|---|---|
 | 902888 | 100 ms late, under floods of requests | It was one of two. |
 | 400113 | Up to 523 ms late | Another rack had been lost. |
 | 403239 | 263 ms late | Links to another server were cut. |
+| 410448, 411117 | Over 500 ms late | A rack had been lost. |
 
 ## The cause
 
