@@ -46,4 +46,6 @@ The likeliest come first.
 ## What was done about it
 
 The run with 150 values is back as `tables_that_barely_fit_never_crowd_the_pool`, and passed 6 of 6. The count of writes on one server covers every change without an id. The remedies for the two cases about coordinators,
-the takeover, the ledger's two tests and the dropped `Store` were applied. Nobody else has read those edits, or the tests that were added after this reading.
+the takeover, the ledger's two tests and the dropped `Store` were applied.
+Another model then read those edits and the later tests, and found no assertion weaker. Two set-ups are looser: `after_a_loss` has ten tries where it had five, and `copy_in_a_seat_that_was_left` repeats its `replace` for 60 s.
+On its advice, `tables_that_barely_fit…` waits for a tight pool to be cleaned but fails on a crowded one, and `two_of_three_that_have_moved…` expects only its last step to fail.

@@ -28,4 +28,4 @@ The case `write_after_a_shared_freeze` has the lost packets.
 The first write on a session, and one after a steward's frames were held up, waits for the second fastest server. With only one server in reach it waits 250 ms,
 or is refused if the last of the others fell silent in the 1.8 s before.
 
-A freeze still goes unseen at first if two servers shared it. `a_write_is_held_although_two_servers_shared_the_freeze` is expected to fail. Waiting for every server would stop such writes whenever one is away.
+A freeze still goes unseen at first if two servers shared it, or the only one that the node had reached for 1.8 s. `a_write_is_held_although_two_servers_shared_the_freeze` is expected to fail. Waiting for every server would stop such writes whenever one is away.

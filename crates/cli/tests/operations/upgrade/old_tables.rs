@@ -162,7 +162,10 @@ pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
 /// This frees about as much as they would grow by, so they may be converted or wait.
 pub fn tables_that_barely_fit_never_crowd_the_pool(release: Release) {
     upgrade_a_full_pool(release, 150, |local| {
-        !problems(local).contains("still being upgraded") || tables_wait_for_room(local)
+        let space = local.json("status")["space"].clone();
+        assert!(space != "Crowded" && space != "Full", "the pool is {space}");
+        let is_converted = !problems(local).contains("still being upgraded");
+        space == "Ample" && (is_converted || tables_wait_for_room(local))
     });
 }
 
