@@ -34,6 +34,9 @@ In the fourth, a dump of large values over slow links got a healthy server marke
 Two scripts need an image with systemd, which this machine lacked, and one needs four cores and held with five. The last spends just after a restore from a ledger that had just begun, which is now refused. With a wait of 75 s it held.
 We ran 30 scripts again on c6bb9ea7, most of them about coordinators, and all but that one held.
 
+All 224 then ran on c6bb9ea7, with four cores each, and 217 held. The same three known issues showed, the same three could not be set up, and one found [a new bug in `load`](../bugs/files/load-after-a-loss-that-mended-itself.md).
+From a fresh clone, the demo passed its limits with every answer right.
+
 ## What the fixes cost
 
 These are plain builds, in turn with 74cf025f, from which the fixes began. The machine had 32 virtual CPUs of an AMD EPYC and ran nothing else, but its host had other guests.
