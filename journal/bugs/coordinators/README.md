@@ -49,3 +49,4 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [stale-stamp-on-the-host](stale-stamp-on-the-host.md) | 2027-01-10 | A stale stamp on the host let an older folder vote, and a good one could be lost. |
 | [takeover-with-no-leader](takeover-with-no-leader.md) | 2027-01-10 | A pending takeover never ended if a coordinator died before the election (partly open). |
 | [lone-coordinator-marked-an-era](lone-coordinator-marked-an-era.md) | 2027-01-10 | A lone coordinator ended a takeover, and its era shut the others out. |
+| [majority-at-former-addresses](majority-at-former-addresses.md) | 2027-01-10 | The manual's replacement of a majority never ended at addresses that it had once left. |

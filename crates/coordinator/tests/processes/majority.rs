@@ -257,3 +257,29 @@ fn a_node_reads_the_era_for_coordinators_that_are_cut_from_the_pool() {
     serve_until(Some(0), "it is assured", &|it| !it.contains("serves no node"));
     serve_until(Some(99), "it is shut out", &|it| it.contains("have taken over"));
 }
+
+#[test]
+fn a_majority_can_be_replaced_at_the_addresses_that_it_once_left() {
+    let ((mut group, _servers), mut witness) = (with_servers(3), Witness::default());
+    let first = group.addresses.clone();
+    for id in 0..2 {
+        group.kill(id);
+        group.wipe(id);
+        group.addresses[id] = group.spare_address(2 + id as u16);
+        group.client().replace_coordinator(id as u64, &group.addresses[id]).unwrap();
+        group.start_all();
+    }
+    // A takeover is refused unless the survivor has every entry, so it helps to commit the last.
+    group.kill(usize::from(group.leader() == 0));
+    witness.commit(&group);
+    group.kill_all();
+    (0..2).for_each(|id| group.wipe(id));
+    group.addresses = first;
+    (0..2).for_each(|id| group.start(id));
+    group.processes[2] = Some(Launch { vouch: true, ..group.launch(2) }.spawn());
+    for id in 0..2 {
+        group.client().replace_coordinator(id as u64, &group.addresses[id]).unwrap();
+    }
+    group.all_serve();
+    witness.commit(&group);
+}
