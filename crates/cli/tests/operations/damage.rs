@@ -109,11 +109,16 @@ fn reads_mend_a_record_from_its_other_replica() {
     for (key, value) in &content {
         assert_eq!(local.redis(1).get(key), Ok(value.clone()));
     }
-    // A read that happens to go to the good replica sees nothing to mend.
-    eventually("some are mended", || {
-        let _: Vec<String> = local.redis(1).mget(Vec::from_iter(0..40)).unwrap();
-        whole(0) > 0
+    // A read that goes to the good replica sees nothing to mend, and leaves a copy that answers from then on.
+    // So each try has a new node, and asks twice for each key, which reads both replicas unless one is slow.
+    let keys = Vec::from_iter(content.iter().flat_map(|(key, _)| [key; 2].map(i32::to_string)));
+    eventually("all are mended", || {
+        let reader = local.embed();
+        _ = reader.get_many(&keys, hotshard_client::REQUEST_LIMIT).wait();
+        whole(0) >= content.len()
     });
+    let values: Vec<String> = local.redis(1).mget(Vec::from_iter(0..40)).unwrap();
+    assert!(values.iter().eq(content.iter().map(|(_, value)| value)));
 }
 
 #[test]
@@ -277,7 +282,12 @@ fn a_hot_record_that_only_lookups_read_is_mended() {
     let () = local.redis(0).set("budget", 987_654_322).unwrap();
     redis::cmd("HS.SPEND").arg(("budget", 1, "auction")).exec(&mut local.redis(0)).unwrap();
     let mut links = [0, 1].map(|node| local.redis(node));
-    let mut read = move || links.iter_mut().for_each(|it| _ = it.get::<_, u64>("budget"));
+    // Lone lookups all read the same replica while it is prompt. Neighbours in a batch read one each.
+    let mut read = move || {
+        for values in links.iter_mut().flat_map(|it| it.mget::<_, Vec<String>>(&["budget"; 2])) {
+            assert_eq!(values, ["987654321"; 2]);
+        }
+    };
     (0..300).for_each(|_| read());
     std::thread::scope(|scope| {
         let (_reading, has_ended) = std::sync::mpsc::channel::<()>();
@@ -286,10 +296,12 @@ fn a_hot_record_that_only_lookups_read_is_mended() {
                 read();
             }
         });
-        assert!(damage(&local, 0, "987654321"));
-        eventually("it is mended", || {
-            memchr::memmem::find(&read_region(&local, 0), b"987654321").is_some()
-        });
+        for server in 0..2 {
+            assert!(damage(&local, server, "987654321"));
+            eventually("it is mended", || {
+                memchr::memmem::find(&read_region(&local, server), b"987654321").is_some()
+            });
+        }
     });
 }
 
