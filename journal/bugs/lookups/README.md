@@ -13,3 +13,4 @@ These bugs are about the path of a read, from the caller to the pool and back. T
 | [reads-in-a-transaction-refused](reads-in-a-transaction-refused.md) | 2027-01-07 | With one server left, a transaction of reads was refused. |
 | [reads-wait-for-coordinators](reads-wait-for-coordinators.md) | 2027-01-07 | With one of two servers away, lookups wait for the coordinators (open). |
 | [scan-misses-seen-key](scan-misses-seen-key.md) | 2027-01-07 | A scan missed a key that a `GET` had returned. |
+| [tests-damaged-an-unread-replica](tests-damaged-an-unread-replica.md) | 2027-01-10 | Two tests waited for the mend of a replica that nothing read. |
