@@ -8,16 +8,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Expiry, Fields, Kind, Store};
+use hotshard_control::{Era, Status};
 use hotshard_format::ids::MapVersion;
 
 use super::backup::kept_beside;
 use super::census::{Census, Fate};
 use super::in_doubt::InDoubt;
-use super::losses::Outset;
+use super::losses::{Outset, persist};
 use super::pace::Pace;
 use super::source::Source;
 use super::spared::Spared;
-use super::summary::Summary;
+use super::summary::{Summary, plural};
 use super::writer::{self, Batch, Live};
 use super::{Membership, join_all};
 use crate::files::{self, Notes, Row, quoted};
@@ -46,7 +47,7 @@ pub struct Args {
     /// replaces a counter with a value like 1200.0
     #[arg(long, conflicts_with = "if_absent")]
     overwrite: bool,
-    /// From a dump that is older than a loss, also store the keys that a ledger can restore
+    /// From a dump, also store the keys that a ledger has followed, which undoes their spends and deletes
     #[arg(long)]
     ledger_keys: bool,
     /// Only check the files and show their first rows. Needs no cluster
@@ -147,9 +148,8 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         "nothing was loaded, since data is being given up, or still is lost or out of reach. See \
          `hotshard status`; after a loss, run `hotshard accept-loss` and any `hotshard restore` first"
     );
-    // They would bring back what was spent or erased since, and the ledger would take that for news.
-    let restorable = &outset.status.restorable_prefixes;
-    let (spared, in_doubt, mut left_out) = (Spared::default(), InDoubt::default(), 0);
+    let mut ledger_keys = LedgerKeys::new(&outset.status, &guests.0[0])?;
+    let (spared, in_doubt) = (Spared::default(), InDoubt::default());
     let live = match args.overwrite || args.reading.as_written {
         _ if args.if_absent => Live::Keep,
         true => Live::Overwrite,
@@ -173,10 +173,8 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
             if is_old {
                 lookout.meet_old_row()?;
             }
-            let is_restorable =
-                is_old && restorable.iter().any(|it| row.key.starts_with(it.as_bytes()));
-            left_out += u64::from(is_restorable);
-            if is_restorable { Ok(()) } else { dealer.deal(file, number, row, is_old) }
+            let is_left_out = !args.ledger_keys && ledger_keys.leave_out(row);
+            if is_left_out { Ok(()) } else { dealer.deal(file, number, row, is_old) }
         });
         let flushed = lookout.look().and_then(|()| dealer.flush());
         drop(dealer);
@@ -203,14 +201,64 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         (Err(error), Err(doubt)) => bail!("{error:#}. Also, {doubt}"),
         (counts, doubt) => doubt.and(counts)?,
     };
-    if left_out > 0 {
-        note(format!(
-            "{left_out} keys were left for `hotshard restore`, since a ledger has followed them; --ledger-keys loads them too"
-        ));
-        (source.progress.rows, source.skipped) =
-            (source.progress.rows - left_out, source.skipped + left_out);
+    let left_out = ledger_keys.report(args.if_absent, &mut source.notes)?;
+    source.progress.rows -= left_out;
+    Ok(source.summary(counts).with_ledger_keys(left_out))
+}
+
+/// The rows of dumps that would bring back what was spent or erased since, which a ledger would take for news.
+/// A dump of the present era has them too, since a loss that ends by itself begins no other.
+struct LedgerKeys {
+    era: Option<Era>,
+    /// The prefixes whose past a ledger knows, beyond this era and within it.
+    restorable: Vec<Vec<u8>>,
+    followed: Vec<Vec<u8>>,
+    /// How many were left out of dumps of other eras, and of this one.
+    old: u64,
+    recent: u64,
+}
+
+impl LedgerKeys {
+    fn new(status: &Status, store: &Store) -> Result<Self> {
+        let restorable = Vec::from_iter(status.restorable_prefixes.iter().cloned().map(Vec::from));
+        let mut followed = persist(|| {
+            let prefixes = store.with_map(|map| Vec::from_iter(map.feed.prefixes().cloned()));
+            prefixes.context("this command's node does not answer")
+        })?;
+        followed.extend_from_slice(&restorable);
+        Ok(Self { era: status.era, restorable, followed, old: 0, recent: 0 })
     }
-    Ok(source.summary(counts))
+
+    fn leave_out(&mut self, row: &Row) -> bool {
+        let (prefixes, count) = match row.predates(self.era) {
+            true => (&self.restorable, &mut self.old),
+            false if row.era.is_some() => (&self.followed, &mut self.recent),
+            false => return false,
+        };
+        let is_followed = prefixes.iter().any(|it| row.key.starts_with(it));
+        *count += u64::from(is_followed);
+        is_followed
+    }
+
+    /// Returns how many were left out. With nothing lost, a load that overwrites may be meant to set them back,
+    /// so it must not pass for done.
+    fn report(self, if_absent: bool, notes: &mut Notes) -> Result<u64> {
+        let subject =
+            |count| format!("left out {} that a ledger has followed,", plural(count, "key"));
+        if self.old > 0 {
+            notes.add(
+                || subject(self.old),
+                "which `hotshard restore` gives back; --ledger-keys loads them too",
+            );
+        }
+        if self.recent > 0 {
+            let why =
+                "since the dump would undo their spends and deletes; --ledger-keys loads them too";
+            ensure!(if_absent, "{} {why}. All other rows were loaded", subject(self.recent));
+            notes.add(|| subject(self.recent), why);
+        }
+        Ok(self.old + self.recent)
+    }
 }
 
 /// Notices that keys have come to wait for a restore, as when a ledger joins a new cluster. Their stewards refuse

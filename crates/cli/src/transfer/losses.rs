@@ -61,7 +61,7 @@ fn status(client: &Client) -> Result<Status> {
     })
 }
 
-fn persist<T>(ask: impl Fn() -> Result<T>) -> Result<T> {
+pub fn persist<T>(ask: impl Fn() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     loop {
         match ask() {

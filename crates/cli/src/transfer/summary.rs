@@ -24,8 +24,11 @@ pub struct Summary {
     deleted: u64,
     /// Rows that count for nothing, because another has the same key.
     repeated: u64,
-    /// Rows that were left out for lack of a value.
+    /// Rows that were left out for lack of a value, or since a ledger has followed their keys.
     skipped: u64,
+    /// The second kind of those.
+    #[serde(skip)]
+    ledger_keys: u64,
     /// False if there were so many keys that the repeats were counted in a sample of them.
     exact: bool,
     /// Of all rows' keys and values.
@@ -49,6 +52,11 @@ impl Summary {
 
     pub fn with_skipped(self, skipped: u64) -> Self {
         Self { rows: self.rows + skipped, skipped, ..self }
+    }
+
+    pub fn with_ledger_keys(self, ledger_keys: u64) -> Self {
+        let (rows, skipped) = (self.rows + ledger_keys, self.skipped + ledger_keys);
+        Self { rows, skipped, ledger_keys, ..self }
     }
 
     pub fn with_notes(self, notes: Notes) -> Self {
@@ -89,7 +97,8 @@ impl Summary {
             (self.deleted, "key", "had a row that deletes it"),
             (self.expired, "key", "had expired already"),
             (self.existed, "key", "had a value already, which stays"),
-            (self.skipped, "row", "had no value to store"),
+            (self.skipped - self.ledger_keys, "row", "had no value to store"),
+            (self.ledger_keys, "row", "had a ledger's key, which only --ledger-keys loads"),
         ];
         let line = |(count, noun, why)| format!("\n  {} {why}.", self.count(count, noun));
         reasons.into_iter().filter(|&(count, ..)| count > 0).map(line).collect()

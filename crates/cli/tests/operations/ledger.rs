@@ -1,6 +1,7 @@
 //! `ledger`, `tail` and `restore`.
 
 mod last_changes;
+mod loading;
 mod restoring;
 mod traffic;
 
