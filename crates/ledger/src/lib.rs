@@ -23,7 +23,7 @@ pub use feed::Retention;
 pub use hotshard_format::feed::Selection;
 pub use ids::{Id, Ids};
 pub use run::{Ledger, Watch};
-pub use saved::{Last, Overall, Saved};
+pub use saved::{Last, Overall, Remaining, Saved};
 pub use scan::Pages;
 pub use standing::Readiness;
 pub use tail::Tail;

@@ -1,7 +1,7 @@
 //! Keeps a folder's own values while the cluster is given another folder's, so that `restore --replace` can still
 //! take those back. The feed alone would not do, since it lacks what a scan has found and what has passed the retention.
 
-use hotshard_format::feed::{Group, Note, Op, Selection};
+use hotshard_format::feed::{Group, Op, Selection};
 use hotshard_format::write::Restoring;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::values::{Row, Stamp, Value};
 pub struct Rival {
     /// The beginning of the era in which it did. Nothing is kept beyond that era.
     pub era: Stamp,
-    /// The values that are kept were not out of date.
+    /// The values that are kept were not out of date, and the feed has which keys the restore made.
     pub is_sure: bool,
     /// When the last scan before it began.
     pub scanned: Stamp,
@@ -29,12 +29,14 @@ pub struct Own {
     pub value: Option<Value>,
 }
 
+pub fn is_by_restore(group: &Group<'_>) -> bool {
+    group.notes().any(|it| (it.asked.op, it.asked.operand) == (Op::Remember, Restoring::STORED))
+}
+
 impl Own {
     /// For a key that had no row before this change.
     pub fn of_new(group: &Group<'_>, era: Option<Stamp>) -> Option<Box<Self>> {
-        let stores =
-            |it: Note<'_>| (it.asked.op, it.asked.operand) == (Op::Remember, Restoring::STORED);
-        let era = era.filter(|_| group.notes().any(stores))?;
+        let era = era.filter(|_| is_by_restore(group))?;
         Some(Box::new(Self { era, stamp: None, value: None }))
     }
 }

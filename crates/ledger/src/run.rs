@@ -265,7 +265,8 @@ impl Parts<'_> {
             // Before a cluster's first era, a folder has only what it has brought from another.
             let is_whole_here = head.is_whole && head.standing.whole_since.cluster == cluster;
             let has_no_past = is_first_era && (is_whole_here || scanned.cluster == cluster);
-            let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past;
+            let has_come_late = head.standing.whole_since.cluster != cluster;
+            let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past && !has_come_late;
             let Rival { keys, .. } =
                 head.rival.get_or_insert(Rival { era, is_sure, scanned, keys: Vec::new() });
             keys.extend((!keys.contains(&run.keys)).then(|| run.keys.clone()));

@@ -13,7 +13,7 @@ use crate::Selection;
 use crate::feed::{Blocks, name_of};
 use crate::ids::{Ids, Recent};
 use crate::onlooker::Onlooker;
-use crate::rival::Rival;
+use crate::rival::{Rival, is_by_restore};
 use crate::standing::Standing;
 use crate::values::{Present, Row, Stamp, Value, Values};
 
@@ -34,6 +34,25 @@ pub struct Overall {
     pub time: Option<UnixMillis>,
     /// A key that was shown with no ids, or not at all, may have had some that can still be repeated.
     pub lacks_ids: bool,
+}
+
+/// The keys for which a folder has nothing from before the present era.
+pub struct Remaining {
+    /// For each, whether the feed shows that a restore gave it a value.
+    keys: foldhash::HashMap<Vec<u8>, bool>,
+    /// A restore from this folder may have passed the retention.
+    may_hide_own_restore: bool,
+}
+
+impl Remaining {
+    /// Counts those that would stay as these runs of other folders have left them. A key that only clients made is none.
+    pub fn count_left_by(&self, runs: &[&Run]) -> usize {
+        let is_left = |(key, is_restored): &(&Vec<u8>, &bool)| {
+            let mut runs = runs.iter().filter(|run| run.keys.has(key));
+            runs.any(|run| **is_restored || run.overrules && self.may_hide_own_restore)
+        };
+        self.keys.iter().filter(is_left).count()
+    }
 }
 
 pub struct Saved {
@@ -142,25 +161,34 @@ impl Saved {
 
     /// Takes another folder's restore back, with all that was written since. Other keys that have changed in the
     /// `present` era get their last values from before it, as far as the feed has those since its last gap.
-    pub fn go_back_before(&mut self, present: Present, deletes_unknown: bool) -> Result<()> {
+    pub fn go_back_before(&mut self, present: Present, deletes_unknown: bool) -> Result<Remaining> {
         if let Some(rival) = self.rival(present).cloned() {
             self.go_back_before_rival(rival, deletes_unknown)?;
         }
-        let (mut sought, mut is_earlier) = (foldhash::HashSet::default(), false);
+        let (mut sought, mut is_earlier) = (foldhash::HashMap::default(), false);
+        let mut may_hide_own_restore = false;
         self.each_value(present, |key, last| {
-            sought.extend((last == Last::Present).then(|| key.to_vec()))
+            sought.extend((last == Last::Present).then(|| (key.to_vec(), false)))
         })?;
         for number in (0..self.end).rev() {
-            let Some((block, _)) = self.feed.block(number)? else { break };
+            let Some((block, _)) = self.feed.block(number)? else {
+                may_hide_own_restore = !is_earlier && !self.own_runs.is_empty();
+                break;
+            };
             for page in block.pages.iter().rev() {
                 let stamp = Stamp { cluster: block.cluster, version: page.version };
                 if present.has(stamp) {
+                    for (group, _) in Group::all_in(&page.groups) {
+                        if let Some(is_restored) = sought.get_mut(group.key) {
+                            *is_restored |= group.left.is_some() && is_by_restore(&group);
+                        }
+                    }
                     continue;
                 }
                 is_earlier = true;
                 for (group, _) in Vec::from_iter(Group::all_in(&page.groups)).into_iter().rev() {
                     if group.is_decisive()
-                        && let Some(key) = sought.take(group.key)
+                        && let Some((key, _)) = sought.remove_entry(group.key)
                     {
                         let value = group.left.map(|held| Value::over(None, held));
                         self.unfolded.insert(key, Row { stamp, time: page.time, value, own: None });
@@ -173,7 +201,7 @@ impl Saved {
                 break;
             }
         }
-        Ok(())
+        Ok(Remaining { keys: sought, may_hide_own_restore })
     }
 
     /// Shows each key that the ledger knows.

@@ -44,3 +44,4 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [delete-is-forgotten-during-a-scan](delete-is-forgotten-during-a-scan.md) | 2027-01-10 | A key that was deleted during a ledger's scan came back at a restore. |
 | [ledger-joins-during-a-load](ledger-joins-during-a-load.md) | 2027-01-10 | A ledger that joined during the load of an old dump lost its values. |
 | [ledger-alert-clears-by-itself](ledger-alert-clears-by-itself.md) | 2027-01-10 | The alert for a ledger that was down cleared after an hour. |
+| [replace-leaves-other-values](replace-leaves-other-values.md) | 2027-01-10 | `restore --replace` succeeded and left other values. |

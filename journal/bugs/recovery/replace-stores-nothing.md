@@ -34,8 +34,7 @@ A folder that is moved before its ledger has seen the run still counts as a copy
 ## Still open
 
 `--replace` goes back to the loss, so it also undoes a `SET` or a `DEL` from between the loss and the other's restore. It did so before, for keys whose changes were in the feed. The map does not say when a run began. `replacing_anothers_restore_undoes_no_delete_from_before_that` is expected to fail.
-A ledger whose own values were restored, and then replaced by another's, has only its feed to go back by. One that joins a new cluster after the other's restore cannot tell which keys that made.
-`a_ledger_that_was_restored_first_can_replace_a_later_restore` and `a_ledger_that_joins_after_anothers_restore_can_replace_it` are expected to fail. With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
+The cases in which it succeeded and left the other's values have [their own entry](replace-leaves-other-values.md). With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
 
 ## The test
 

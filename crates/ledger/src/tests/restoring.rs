@@ -1,6 +1,6 @@
 //! What a folder lets a restore claim.
 
-use hotshard_map::Map;
+use hotshard_map::{Guard, Map, Run};
 
 use super::*;
 use crate::Readiness;
@@ -118,6 +118,25 @@ fn own_values_outlast_a_rivals_restore_however_they_are_folded() {
         // No restore has made the second key, so it stays.
         let values = Vec::from_iter(all.into_values());
         assert_eq!(values, [own(b"8"), Last::Present, own(b"2")], "{folds:b}");
+    }
+}
+
+#[test]
+fn a_key_counts_as_a_clients_only_while_the_feed_would_show_the_folders_own_restore() {
+    let (keys, guard) = (selection(), Guard::Replaced);
+    let run =
+        Run { id: 2, keys, folder: 0, guard, overrules: true, has_ended: true, lacked_ids: None };
+    let none = Retention { age: Duration::ZERO, bytes: 0 };
+    for (own_runs, retention, left) in [(vec![1], ALL, 0), (vec![], none, 0), (vec![1], none, 1)] {
+        let mut folder = Folder::new();
+        folder.writer.head.own_runs = own_runs;
+        for second in [6, 200, 400] {
+            folder.add(spend(second, b"a", Some(9)), retention);
+            folder.fold();
+        }
+        let mut saved = Saved::open(folder.dir.path()).unwrap();
+        let remaining = saved.go_back_before(present(CLUSTER, 5), true).unwrap();
+        assert_eq!(remaining.count_left_by(&[&run]), left);
     }
 }
 

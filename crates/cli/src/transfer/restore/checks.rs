@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Kind, REQUEST_LIMIT, Store, UnixMillis};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
-use hotshard_map::{Guard, Map};
+use hotshard_map::{Guard, Map, Restores};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -120,10 +120,28 @@ impl Checks<'_> {
         }
     }
 
-    /// A scan has since made a stale ledger current, but only with another one's values.
-    pub fn expect_own_values(&self) -> Result<()> {
-        let was_stale = Saved::open(&self.args.data)?.was_stale_before_rival(self.present);
-        ensure!(self.args.stale || !was_stale, complaint(Readiness::Stale));
+    /// Fails unless the folder still has its own values for the keys that were given another one's.
+    pub fn expect_own_values(&self, restores: &Restores) -> Result<()> {
+        let mut saved = Saved::open(&self.args.data)?;
+        // A scan has since made a stale ledger current, but only with another one's values.
+        ensure!(
+            self.args.stale || !saved.was_stale_before_rival(self.present),
+            "the ledger's values may be out of date, or it cannot tell which keys the other ledger's restore made, \
+             since it was behind or had not joined then; use another ledger's folder, or {OR_STALE}"
+        );
+        let (own, others): (Vec<_>, Vec<_>) =
+            restores.runs_of_any(&saved.selection).partition(|run| saved.has_made(run));
+        // Keys that are half replaced stay closed until a run ends.
+        if own.iter().any(|run| run.guard == Guard::Replaced && !run.has_ended) {
+            return Ok(());
+        }
+        let left = saved.go_back_before(self.present, true)?.count_left_by(&others);
+        ensure!(
+            left == 0,
+            "the ledger has followed a restore, and no longer has its own values for {}, which would stay as \
+             the other ledger's restore has left them; use a backup of this folder from before that, or another ledger's",
+            plural(left as u64, "key")
+        );
         Ok(())
     }
 

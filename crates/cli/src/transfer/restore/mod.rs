@@ -116,7 +116,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
             .runs_of_any(&keys)
             .any(|it| !saved.has_made(it) || it.overrules && !it.has_ended);
     if overrules {
-        checks.expect_own_values()?;
+        checks.expect_own_values(restores)?;
     }
     let run = Run {
         id,

@@ -477,35 +477,55 @@ fn with_a_better_ledger() -> (Local, Running) {
     (local, good)
 }
 
-/// Whether `restore good --replace` is refused, or else gives that ledger's values.
+/// Whether `restore good --replace` gives that ledger's values, or else is refused and changes nothing.
 fn is_replaced_or_refused(local: &Local) -> bool {
     let done = local.command("restore good --replace").output().unwrap();
     let keys: [Option<i64>; 2] = ask(&mut local.redis(0), "MGET key:0 key:1");
-    !done.status.success() || keys == [Some(100), None]
+    let complaint = String::from_utf8_lossy(&done.stderr);
+    eprintln!("the keys are {keys:?} after {}: {complaint}", done.status);
+    match done.status.success() {
+        true => keys == [Some(100), None],
+        false => complaint.contains("nothing was restored") && keys == [Some(1000); 2],
+    }
 }
 
-/// A known issue: a row that is of the present era keeps no value of its own.
+fn await_sets(local: &Local, least: usize) {
+    eventually("the better ledger has followed", || {
+        let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
+        text.matches(r#""op":"set""#).count() >= least
+    })
+}
+
+/// It still has its own value only if it sees the other's restore before it has folded its own.
 #[test]
-#[should_panic(expected = "the other's values stay")]
 fn a_ledger_that_was_restored_first_can_replace_a_later_restore() {
     let (mut local, _good) = with_a_better_ledger();
     lose_all(&mut local);
-    let await_sets = |least| {
-        eventually("the better ledger has followed", || {
-            let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
-            text.matches(r#""op":"set""#).count() >= least
-        })
-    };
     succeeds(&mut local.command("restore good"));
-    await_sets(1);
+    await_sets(&local, 1);
     succeeds(&mut local.command("restore ledger-0 --stale --replace"));
-    await_sets(3);
+    await_sets(&local, 3);
     assert!(is_replaced_or_refused(&local), "the other's values stay");
 }
 
-/// A known issue: it cannot tell a key that the other's restore made from a client's.
 #[test]
-#[should_panic(expected = "the other's values stay")]
+fn a_ledger_that_has_folded_its_own_restore_refuses_to_replace_a_later_one() {
+    let (mut local, good) = with_a_better_ledger();
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore good --stale"));
+    await_sets(&local, 1);
+    // It folds all that it has when it starts.
+    drop(good);
+    let _good = super::scanned(&local, "--data good");
+    succeeds(&mut local.command("restore ledger-0 --stale --replace"));
+    await_sets(&local, 3);
+    fails(&mut local.command("restore good --stale --replace"), "its own values for 1 key,");
+    write(&local, &["INCR key:0"]);
+    assert_eq!(ask::<[i64; 2]>(&mut local.redis(0), "MGET key:0 key:1"), [1001, 1000]);
+}
+
+/// It cannot tell a key that the other's restore made from a client's.
+#[test]
 fn a_ledger_that_joins_after_anothers_restore_can_replace_it() {
     let (Local { cluster, dir }, good) = with_a_better_ledger();
     drop((good, cluster));
@@ -516,6 +536,8 @@ fn a_ledger_that_joins_after_anothers_restore_can_replace_it() {
     succeeds(&mut new.command("restore ledger-0"));
     let _good = super::scanned(&new, "--data good");
     assert!(is_replaced_or_refused(&new), "the other's values stay");
+    succeeds(&mut new.command("restore good --replace --stale"));
+    assert_eq!(ask::<i64>(&mut new.redis(0), "GET key:0"), 100);
 }
 
 /// A known issue: it goes back to the loss, and not just to the other's restore.
