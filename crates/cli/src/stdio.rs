@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -35,6 +35,14 @@ pub fn as_file(stream: impl AsFd) -> io::Result<File> {
         return Err(io::Error::other("it is closed"));
     }
     Ok(stream.as_fd().try_clone_to_owned()?.into())
+}
+
+/// Whether a regular file is empty or ends with a line feed. It may be open only for writing.
+pub fn ends_a_line(file: &File) -> io::Result<bool> {
+    let Some(last) = file.metadata()?.len().checked_sub(1) else { return Ok(true) };
+    let mut byte = [0];
+    File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?.read_exact_at(&mut byte, last)?;
+    Ok(byte == *b"\n")
 }
 
 /// Whether a pipe or a socket still holds some of what was written to it.

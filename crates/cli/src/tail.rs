@@ -1,6 +1,7 @@
 //! `hotshard tail`: a ledger's changes on standard output.
 
 use std::io::{self, ErrorKind, Write};
+use std::mem;
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::thread;
@@ -34,8 +35,13 @@ pub fn run(args: Args) -> Result<()> {
     let mut tail = Tail::open(&args.data, args.cursor.as_deref())?;
     let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
     let kind = output.metadata()?.file_type();
+    // A full disk or a kill can have cut the last run's output short.
+    let mut may_be_torn = kind.is_file() && !stdio::ends_a_line(&output).unwrap_or(false);
     // A cursor must not outlive a power cut, or a consumer's death, that the lines before it do not.
     let mut deliver = |lines: &[u8]| {
+        if !lines.is_empty() && mem::take(&mut may_be_torn) {
+            output.write_all(b"\n")?;
+        }
         output.write_all(lines)?;
         match args.cursor.is_some() && !lines.is_empty() {
             true if kind.is_file() => output.sync_data(),

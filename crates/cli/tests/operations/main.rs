@@ -1,5 +1,6 @@
 //! What an operator does, done to real processes through the `hotshard` command.
 
+mod appending;
 mod backups;
 mod bulk;
 mod collisions;

@@ -1,0 +1,26 @@
+# `tail` glued a spend to a line that a full disk had cut short
+
+Date: 2027-01-10
+
+An independent test of the clients and the feed found it.
+
+## How it showed
+
+`tail --cursor` appended to a file whose disk filled in the middle of a line. The next run repeated that line straight after the fragment. One of 45 spends was then on no valid line, and the cursor was past it, in two of two runs.
+
+## The cause
+
+`tail` assumed that its output began at the start of a line. A kill or a power cut during a write can leave the same fragment.
+
+## The fix
+
+Before its first line, `tail` ends the last line of a regular file, unless it can read that this is whole. The fragment stays, since the file is the user's and a consumer may have read it already.
+Cutting the file back after a failed write would not have covered a kill.
+
+## The test
+
+`a_line_that_was_cut_short_comes_again_on_a_line_of_its_own` in `crates/cli/tests/operations/appending.rs`.
+
+## What it costs
+
+A file that `tail` may write but not read gets an empty line at each start.
