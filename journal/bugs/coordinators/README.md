@@ -50,3 +50,4 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [takeover-with-no-leader](takeover-with-no-leader.md) | 2027-01-10 | A pending takeover never ended if a coordinator died before the election (partly open). |
 | [lone-coordinator-marked-an-era](lone-coordinator-marked-an-era.md) | 2027-01-10 | A lone coordinator ended a takeover, and its era shut the others out. |
 | [majority-at-former-addresses](majority-at-former-addresses.md) | 2027-01-10 | The manual's replacement of a majority never ended at addresses that it had once left. |
+| [returned-server-is-never-read](returned-server-is-never-read.md) | 2027-01-10 | With one coordinator dead, a pending takeover never reads an empty server that comes back (open). |

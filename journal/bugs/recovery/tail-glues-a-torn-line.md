@@ -24,3 +24,4 @@ Cutting the file back after a failed write would not have covered a kill.
 ## What it costs
 
 A file that `tail` may write but not read gets an empty line at each start.
+The tester's script now finds all 45 spends on valid lines. It still reports the fragment, on a line of its own, and a reader must skip that.

@@ -27,3 +27,4 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [reads-end-as-unknown](reads-end-as-unknown.md) | 2027-01-10 | A transaction that only read could end as `UNKNOWN`. |
 | [small-transactions-refused](small-transactions-refused.md) | 2027-01-10 | `EXEC` refused two `HTTL`s or `HSCAN`s of a long hash. |
 | [write-resent-after-a-freeze](write-resent-after-a-freeze.md) | 2027-01-10 | A write that TCP sent again after a freeze applied seconds late. |
+| [scans-in-a-pipeline-are-refused](scans-in-a-pipeline-are-refused.md) | 2027-01-10 | A pipeline of writes and scans of one long hash is refused on an idle cluster (open). |

@@ -329,6 +329,30 @@ fn two_of_three_that_have_moved_go_on_with_a_stand_in() {
     assert!(std::panic::catch_unwind(commit).is_ok(), "the two go on waiting");
 }
 
+/// A known issue: a server that is down and holds nothing is not visited, and the entry that marks it up needs every coordinator.
+#[test]
+#[should_panic(expected = "the two go on waiting")]
+fn two_of_three_that_have_moved_go_on_when_an_empty_server_is_back() {
+    let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
+    let _pool = form_behind_proxies(&mut old, 3, &Arc::default(), &mut witness);
+    pause_at_rest(&old, |_, _| true);
+    old.kill_all();
+    let away = &old.cluster.servers[..1];
+    cut(&new, &[0, 1, 2], away);
+    for id in 0..3 {
+        copy_folder(&old.folder(id), &new.folder(id));
+        new.start(id);
+    }
+    let has_it_down = |id| new.view(id).status.memory_servers == 2;
+    new.leader();
+    eventually("all have it down", || (0..3).all(has_it_down).then_some(()));
+    come_to_rest(&new, &[0, 1, 2]);
+    new.kill(2);
+    heal(&new, &[0, 1], away);
+    let commit = std::panic::AssertUnwindSafe(|| witness.commit(&new));
+    assert!(std::panic::catch_unwind(commit).is_ok(), "the two go on waiting");
+}
+
 /// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
 #[test]
 fn a_folder_that_is_lost_does_not_let_a_replaced_run_count_again() {
