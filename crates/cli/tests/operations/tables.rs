@@ -374,7 +374,13 @@ fn a_table_that_only_an_absent_server_has_stops_no_put_to_another_shard() {
         let table = run(&local, server, &[Verb::Read { offset: FIRST_EXTENT, length }]);
         table.chunks(size_of::<Cell>()).any(|cell| cell[..4] != [0; 4])
     };
-    let [damaged, away] = Vec::from_iter((0..4).filter(has_key)).try_into().unwrap();
+    // A put is answered before its slot is in the tables.
+    let mut holders = Vec::new();
+    eventually("two tables have the key", || {
+        holders = Vec::from_iter((0..4).filter(has_key));
+        holders.len() == 2
+    });
+    let (damaged, away) = (holders[0], holders[1]);
     for nth in 0..80 {
         let (key, value) = (format!("large:{nth}").into_bytes(), vec![0; 300_000]);
         eventually("a put is stored", || put(&key, &value).is_ok());
@@ -530,22 +536,27 @@ fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
         spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
     });
     let () = local.redis(0).set("first", 1).unwrap();
-    let mut holders = Vec::new();
-    eventually("two tables are written", || {
-        let is_table = |&server: &usize| {
-            table(&local, server).iter().filter(|cell| is_used(cell)).count() == 1
-        };
-        holders = Vec::from_iter((0..3).filter(is_table));
-        holders.len() == 2
-    });
-    let (wiped, away) = (holders[0], holders[1]);
     let content =
         Content::from_iter((0..200).map(|nth| (format!("key:{nth}").into(), vec![nth; 200_000])));
     for (key, value) in &content {
         eventually("a put is stored", || local.redis(0).set::<_, _, ()>(key, value).is_ok());
     }
-    let bytes = read_region(&local, wiped).len() as u64;
-    eventually("the tables are alike", || table(&local, wiped) == table(&local, away));
+    let bytes = read_region(&local, 0).len() as u64;
+    // If a server is late for some seconds, its table goes to the third, and not to the start of that.
+    let mut pair = None;
+    eventually("the tables are written", || {
+        let status = local.json("status");
+        let holders = Vec::from_iter((0..3).filter(|&server| {
+            let address = local.cluster.process(Role::MemoryServer, server).address.to_string();
+            let mut servers = status["server_list"].as_array().unwrap().iter();
+            servers.any(|it| it["address"] == address && it["tables"] == 1)
+        }));
+        let [one, other] = holders[..] else { return false };
+        let keys = |server| table(&local, server).into_iter().filter(is_used).count();
+        pair = [(one, other), (other, one)].into_iter().find(|it| keys(it.1) == 1 + content.len());
+        status["healthy"] == true && pair.is_some()
+    });
+    let (wiped, away) = pair.unwrap();
     // The log notes within 20 ms that it has come to rest.
     std::thread::sleep(std::time::Duration::from_secs(2));
     (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
