@@ -346,13 +346,9 @@ pub enum Condition {
     Absent,
     Present,
     Equals(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Like `Always` or `Absent`, for a value from before a loss. It is refused if its key waits for a
-    /// restore, or if any key has come to wait for one after that version of the map.
+    /// Like `Always`, for a value from before a loss. A key that waits for a restore refuses it.
     #[doc(hidden)]
-    Unguarded {
-        since: crate::ids::MapVersion,
-        if_absent: bool,
-    },
+    Unguarded,
 }
 
 /// When a key expires.

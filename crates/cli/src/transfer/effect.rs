@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hotshard_client::{Condition, Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, UnixMillis, Write};
-use hotshard_format::ids::MapVersion;
 use hotshard_format::record::Content;
 
 use crate::files::Row;
@@ -13,12 +12,12 @@ use crate::files::Row;
 const AHEAD_MILLIS: u64 = 1000;
 
 /// An old row is from before a loss, so no ledger may take it for news.
-pub fn write(row: &Row, if_absent: bool, old_since: Option<MapVersion>) -> Write {
+pub fn write(row: &Row, if_absent: bool, is_old: bool) -> Write {
     let Row { kind, ref value, expiry, .. } = *row;
-    let condition = match old_since {
-        Some(since) => Condition::Unguarded { since, if_absent },
-        None if if_absent => Condition::Absent,
-        None => Condition::Always,
+    let condition = match is_old {
+        _ if if_absent => Condition::Absent,
+        true => Condition::Unguarded,
+        false => Condition::Always,
     };
     let put = |return_old| Write::Put {
         value: value.to_vec(),

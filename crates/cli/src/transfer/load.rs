@@ -174,11 +174,7 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
                 lookout.meet_old_row()?;
             }
             let is_left_out = !args.ledger_keys && ledger_keys.leave_out(row);
-            if is_left_out {
-                Ok(())
-            } else {
-                dealer.deal(file, number, row, is_old.then_some(lookout.since))
-            }
+            if is_left_out { Ok(()) } else { dealer.deal(file, number, row, is_old) }
         });
         let flushed = lookout.look().and_then(|()| dealer.flush());
         drop(dealer);
@@ -316,16 +312,10 @@ impl Feeder {
 }
 
 impl Dealer {
-    fn deal(
-        &mut self,
-        file: usize,
-        number: u64,
-        row: &Row,
-        old_since: Option<MapVersion>,
-    ) -> Result<()> {
+    fn deal(&mut self, file: usize, number: u64, row: &Row, is_old: bool) -> Result<()> {
         let (hash, count) = (Census::hash(&row.key), self.feeders.len());
         let feeder = &mut self.feeders[(hash >> 32) as usize % count];
-        feeder.batch.push(hash, file, row, old_since);
+        feeder.batch.push(hash, file, row, is_old);
         if feeder.batch.weight() >= BATCH_BYTES {
             feeder.flush()?;
         }

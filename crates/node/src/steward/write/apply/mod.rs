@@ -136,8 +136,8 @@ pub fn growth(step: &Write) -> usize {
 pub fn is_blind(write: &Write) -> bool {
     matches!(
         write,
-        Write::Put { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, return_old: false, .. }
-        | Write::PutHash { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, .. } if *expiry != Expiry::Keep
+        Write::Put { condition: Condition::Always | Condition::Unguarded, expiry, return_old: false, .. }
+        | Write::PutHash { condition: Condition::Always | Condition::Unguarded, expiry, .. } if *expiry != Expiry::Keep
     )
 }
 
@@ -455,8 +455,7 @@ impl<'a> State<'a> {
 
     fn holds(&self, condition: &Condition) -> Result<bool, Error> {
         Ok(match condition {
-            Condition::Always => true,
-            Condition::Unguarded { if_absent, .. } => !if_absent || self.value.is_none(),
+            Condition::Always | Condition::Unguarded => true,
             Condition::Absent => self.value.is_none(),
             Condition::Present => self.value.is_some(),
             Condition::Equals(wanted) => self.string()? == Some(wanted),

@@ -46,9 +46,6 @@ pub fn under_guard<'a>(
     write: Write,
     apply: impl FnOnce(&mut State<'a>, Write) -> Result<Outcome, Error>,
 ) -> Result<Outcome, Error> {
-    if is_outrun(ctx, &write) {
-        return Err(Error::DataLoss);
-    }
     let Some(guard) = ctx.map.feed.restores.guard(key).filter(|_| !write.only_reads()) else {
         return apply(state, write);
     };
@@ -68,24 +65,11 @@ pub fn under_guard<'a>(
     Ok(outcome)
 }
 
-/// Whether it is from before a loss, and a restore may have come and gone since its sender looked.
-#[inline]
-pub fn is_outrun(ctx: &Context, write: &Write) -> bool {
-    write.steps().iter().any(|step| {
-        matches!(
-            step,
-            Write::Put { condition: Condition::Unguarded { since, .. }, .. }
-            | Write::PutHash { condition: Condition::Unguarded { since, .. }, .. }
-                if *since < ctx.map.feed.restores.guarded
-        )
-    })
-}
-
 fn is_from_before_loss(step: &Write) -> bool {
     matches!(
         step,
-        Write::Put { condition: Condition::Unguarded { .. }, .. }
-            | Write::PutHash { condition: Condition::Unguarded { .. }, .. }
+        Write::Put { condition: Condition::Unguarded, .. }
+            | Write::PutHash { condition: Condition::Unguarded, .. }
     )
 }
 
