@@ -29,7 +29,11 @@ The check for other values covers the kind and the expiry time.
 ## Still open
 
 A further test paused the load until the ledger had joined and been restored. The rows that it had queued were then stored, since no key was guarded any more: 56 to 86 of 3,000, in 4 of 4 runs.
-The condition would have to name the era of the dump. That was not tried. The case `paused_load_passes_a_restore` shows it.
+The case `paused_load_passes_a_restore` shows it. With `--if-absent`, erased keys come back in the same way: 61 to 83 of 3,000, in 6 of 6 runs.
+
+9bc5900d has each old row name the map's version at the start of the load, and a steward refuses it if any key has come to wait for a restore since.
+The case then held in 6 of 6 runs, against 1 of 6 before, and so did its form with `--if-absent`. The 84 tests of the ledger, `load` and `dump` passed.
+It was undone, since it changes the wire format and the stewards' fastest path for writes, and there was no time for the simulator, the fault scenarios or a measurement. It also misses hashes that are loaded with `--merge`, whose writes have no condition.
 
 ## The cost
 
