@@ -40,6 +40,8 @@ pub struct Fetch {
     pub epoch: Epoch,
     pub page: Option<u32>,
     pub waiter: Waiter,
+    /// It was sent behind this many of its steward's mends in the shard. Nothing, if an earlier steward's could follow it.
+    pub behind: Option<u64>,
     /// Set while the second table is read.
     pub first: Option<Box<Opinion>>,
     /// The number of the proof that it waits for.

@@ -235,10 +235,9 @@ fn the_first_seeds_pass_whatever_size_a_load_announces() {
     });
 }
 
-/// A known issue. A slot is wiped in one table, and in the other while its mend is on the way. The steward takes it
-/// for lost, and gives the key a second slot. Only this seed is known to hit that moment.
+/// A slot is wiped in one table, and in the other while its mend is on the way. This seed has hit that moment, and the
+/// node's `mending_tests` try every order.
 #[test]
-#[should_panic(expected = "Linearizable")]
 fn a_mend_that_is_on_its_way_brings_no_slot_back_that_was_taken_for_lost() {
     assert_passes(1, |_| Plan::random(210_240).with_damaged_tables());
 }

@@ -9,6 +9,16 @@ impl Pool<Purpose> {
         self.servers.push(server);
     }
 
+    /// Takes the tokens and the encoded verbs of a server's only frame, as if that had never been begun.
+    pub fn take_unsent(&mut self, id: ServerId) -> (Vec<Purpose>, Vec<u8>) {
+        let at = self.position(id).unwrap();
+        let Server { open, out, .. } =
+            std::mem::replace(&mut self.servers[at], Server::new(id, Moment::default()));
+        self.servers[at].ready = true;
+        let verbs = out.get(hotshard_wire::frame::PREFIX..).unwrap_or_default();
+        (open.into_iter().map(|(token, _)| token).collect(), verbs.to_vec())
+    }
+
     /// Its one server has once sent these `bytes` in a millisecond, and has since taken so many.
     pub fn answering(bytes: u32, millis: u64) -> Self {
         let mut pool = Self::default();

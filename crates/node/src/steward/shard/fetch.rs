@@ -62,10 +62,7 @@ impl ShardState {
         of: Fingerprint,
         waiter: Waiter,
     ) -> Result<(), Unreadable> {
-        self.fetch(
-            ctx,
-            Fetch { of, epoch: self.epoch, page: None, waiter, first: None, proof: None },
-        )
+        self.fetch(ctx, of, None, waiter)
     }
 
     pub fn fetch_page(
@@ -74,19 +71,23 @@ impl ShardState {
         page: u32,
         waiter: Waiter,
     ) -> Result<(), Unreadable> {
-        let of = Fingerprint::new(self.id, 0);
-        self.fetch(
-            ctx,
-            Fetch { of, epoch: self.epoch, page: Some(page), waiter, first: None, proof: None },
-        )
+        self.fetch(ctx, Fingerprint::new(self.id, 0), Some(page), waiter)
     }
 
-    fn fetch(&self, ctx: &mut Context, fetch: Fetch) -> Result<(), Unreadable> {
+    fn fetch(
+        &self,
+        ctx: &mut Context,
+        of: Fingerprint,
+        page: Option<u32>,
+        waiter: Waiter,
+    ) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
         let is_refused = tables.await_acceptance() && !self.may_be_supplied(ctx);
         let is_lost = self.has_no_source(ctx) || is_refused;
         let missing = if is_lost { Unreadable::Lost } else { Unreadable::ForNow };
         let primary = *tables.replicas.first().filter(|_| tables.suffice()).ok_or(missing)?;
+        let (epoch, behind) = (self.epoch, self.mends.before_read(ctx, self.id));
+        let fetch = Fetch { of, epoch, page, waiter, behind, first: None, proof: None };
         self.read(ctx, primary, fetch).then_some(()).ok_or(Unreadable::ForNow)
     }
 
@@ -239,7 +240,8 @@ impl ShardState {
     ) -> Fetched {
         let numbers = self.runs(fetch).into_iter().flatten();
         let renews = matches!(fetch.waiter, Waiter::Renewal);
-        let Some((good, flaws)) = Reconciling::run(ctx, self, renews, numbers, opinions) else {
+        let terms = (renews, fetch.behind);
+        let Some((good, flaws)) = Reconciling::run(ctx, self, terms, numbers, opinions) else {
             return Fetched::Failed;
         };
         // What is kept in memory, and how fast it is loaded, is for the loader to say.
@@ -285,7 +287,8 @@ mod tests {
             let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
             let bytes = [7; BUCKET_BYTES as usize];
             let (of, epoch, waiter) = (Fingerprint::new(shard.id, 0), shard.epoch, Waiter::Load);
-            let fetch = Fetch { of, epoch, page: Some(0), waiter, first: None, proof: None };
+            let (page, behind) = (Some(0), Some(0));
+            let fetch = Fetch { of, epoch, page, waiter, behind, first: None, proof: None };
             shard.fetched(&mut ctx, fetch, (server, Some(&bytes)));
             assert!(ctx.counters.damaged_slots == 0 && !shard.index.has_bucket(0));
 

@@ -12,6 +12,7 @@ use hotshard_wire::verb::Verb;
 
 use super::ShardState;
 use super::index::{PAGE_BUCKETS, PAGE_BYTES};
+use super::reconcile::may_get_late_swaps;
 use crate::context::Context;
 use crate::context::purpose::Purpose;
 use crate::context::tokens::FreshRun;
@@ -72,11 +73,7 @@ impl FreshRun {
 /// Whether an earlier steward's run could still arrive. It would make unused slots of wiped ones, so the
 /// shard takes no write until none can.
 pub fn may_get_late_runs(ctx: &Context, id: ShardId) -> bool {
-    let (row, globals) = (ctx.shard(id), &ctx.map.globals);
-    let is_swept = |server| ctx.map.servers[&server].swept >= globals.last_eviction;
-    ctx.map.is_marked(Mark::Unwritten(id))
-        && (row.handed_over > globals.settled
-            || !row.tables.replicas.iter().all(|table| is_swept(table.server)))
+    ctx.map.is_marked(Mark::Unwritten(id)) && may_get_late_swaps(ctx, id)
 }
 
 #[cfg(test)]

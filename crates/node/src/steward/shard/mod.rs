@@ -10,6 +10,8 @@ pub mod fresh;
 mod growth;
 pub mod index;
 pub mod load;
+#[cfg(test)]
+mod mending_tests;
 pub mod rebuild;
 mod reconcile;
 pub mod renew;
@@ -37,6 +39,7 @@ use self::custody::Custody;
 use self::former::Witnesses;
 use self::index::Index;
 use self::rebuild::Rebuild;
+use self::reconcile::Mends;
 use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
@@ -89,6 +92,7 @@ pub struct ShardState {
     pub latest: Latest,
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
+    mends: Mends,
     pub renewal: Renewal,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
@@ -160,6 +164,7 @@ impl ShardState {
             witnesses: Witnesses::default(),
             latest: Latest::default(),
             unproven: FxHashMap::default(),
+            mends: Mends::default(),
             renewal: Renewal::default(),
             in_upkeep: 0,
             relocating: 0,

@@ -3,6 +3,9 @@
 //!
 //! A cell that passes its check is true. If none does, one with a single flipped bit is put right. Else
 //! the slot is awaited while a table is out of reach, and lost once none is.
+//!
+//! A put gives the key of a lost slot another one. If a mend then brought the first back, the key would have two. So
+//! only reads that came behind every mend can show that a slot is lost.
 
 use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
@@ -12,8 +15,10 @@ use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
 use hotshard_map::{Extent, Place};
 use hotshard_wire::verb::Verb;
+use rustc_hash::FxHashMap;
 
 use super::ShardState;
+use super::index::PAGE_BUCKETS;
 use crate::context::Context;
 use crate::context::purpose::Purpose;
 
@@ -29,12 +34,49 @@ pub fn version_of_lost(ctx: &Context, shard: ShardId) -> u64 {
     row.start.max(if row.placement.steward == ctx.me { ctx.watermark } else { 0 }).max(1)
 }
 
+/// Whether an earlier steward's swap could still arrive at one of the shard's tables.
+pub fn may_get_late_swaps(ctx: &Context, shard: ShardId) -> bool {
+    let (row, globals) = (ctx.shard(shard), &ctx.map.globals);
+    let mut servers = row.tables.all_replicas().filter_map(|it| ctx.map.servers.get(&it.server));
+    row.handed_over > globals.settled || servers.any(|it| it.swept < globals.last_eviction)
+}
+
+/// The mends that this steward has sent to a shard's tables. A link keeps its order, so a read sees those that
+/// were sent before it.
+#[derive(Default)]
+pub struct Mends {
+    sent: u64,
+    /// For each page that has had one, the number of its last.
+    last: FxHashMap<u32, u64>,
+}
+
+impl Mends {
+    /// How many a read that is sent now comes behind, unless an earlier steward's could still follow it.
+    pub fn before_read(&self, ctx: &Context, shard: ShardId) -> Option<u64> {
+        (!may_get_late_swaps(ctx, shard)).then_some(self.sent)
+    }
+
+    fn note(&mut self, bucket: u32) {
+        self.sent += 1;
+        self.last.insert(bucket / PAGE_BUCKETS, self.sent);
+    }
+
+    /// Whether a read that came `behind` so many has seen all that can reach the bucket.
+    fn were_seen(&self, bucket: u32, behind: Option<u64>) -> bool {
+        behind >= Some(self.last.get(&(bucket / PAGE_BUCKETS)).copied().unwrap_or(0))
+    }
+}
+
 pub struct Reconciling<'a> {
     ctx: &'a mut Context,
     shard: &'a mut ShardState,
     layout: Layout,
     /// It also rewrites cells that are only unwritten.
     renews: bool,
+    /// What [`Mends::before_read`] said when the first table was read.
+    behind: Option<u64>,
+    /// The buckets that it has sent mends to. Those touch no cell that it has yet to judge.
+    mended: Vec<u32>,
     is_written: bool,
     flaws: u32,
     damaged: u64,
@@ -46,17 +88,20 @@ impl<'a> Reconciling<'a> {
     pub fn run(
         ctx: &'a mut Context,
         shard: &'a mut ShardState,
-        renews: bool,
+        (renews, behind): (bool, Option<u64>),
         numbers: impl Iterator<Item = u32>,
         opinions: &[(Extent, &[u8])],
     ) -> Option<(Vec<Slot>, u32)> {
         let (layout, is_written) = (ctx.map.layout(shard.id), ctx.map.is_written(shard.id));
-        let mut it = Self { ctx, shard, layout, renews, is_written, flaws: 0, damaged: 0 };
+        let (mended, flaws, damaged) = Default::default();
+        let mut it =
+            Self { ctx, shard, layout, renews, behind, mended, is_written, flaws, damaged };
         let mut slots = Vec::new();
         for (at, bucket) in numbers.enumerate() {
             let parts = opinions.iter().map(|&(table, all)| (table, &all[at * BUCKET..][..BUCKET]));
             it.bucket(bucket, &ArrayVec::<_, 2>::from_iter(parts), &mut slots);
         }
+        it.mended.into_iter().for_each(|bucket| it.shard.mends.note(bucket));
         it.ctx.note_damaged_slots(it.shard.id, it.damaged);
         Some((Option::from_iter(slots)?, it.flaws))
     }
@@ -122,11 +167,12 @@ impl<'a> Reconciling<'a> {
         let (shape, index) = (self.layout.shape(), &self.shard.index);
         let (lost, tables) =
             (shape.lost_at(position), self.ctx.shard(self.shard.id).tables.clone());
+        let bucket = shape.bucket_of(position);
         if cells.len() == tables.all_replicas().count() {
-            return Some(lost.with_version(version_of_lost(self.ctx, self.shard.id)));
+            let is_final = self.shard.mends.were_seen(bucket, self.behind);
+            return is_final.then(|| lost.with_version(version_of_lost(self.ctx, self.shard.id)));
         }
         self.ctx.need_servers(Place::Tables(self.shard.id), tables.all_replicas());
-        let bucket = shape.bucket_of(position);
         let has_room = index.awaited().len() < MOST_AWAITED || index.awaits_in(bucket..bucket + 1);
         (!tables.stale.is_empty() && has_room).then_some(lost)
     }
@@ -163,6 +209,7 @@ impl<'a> Reconciling<'a> {
     /// from other use until the swap has run.
     fn rewrite(&mut self, bucket: u32, (table, old): (Extent, &[u8]), mut cells: u32, good: &[u8]) {
         let size = self.layout.shape().cell_bytes();
+        self.mended.extend((cells != 0).then_some(bucket));
         while cells != 0 {
             let first = cells.trailing_zeros();
             let end = first + (cells >> first).trailing_ones();
@@ -188,7 +235,7 @@ mod tests {
         shard.index.install_page(0, &[]);
         shard.index.settle(3, Slot::LOST);
         let bytes = ctx.map.layout(shard.id).encode(0, [Slot::UNUSED; 8]);
-        Reconciling::run(&mut ctx, &mut shard, true, 0..1, &[(table, &bytes)]).unwrap();
+        Reconciling::run(&mut ctx, &mut shard, (true, None), 0..1, &[(table, &bytes)]).unwrap();
         assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));
     }
 }
