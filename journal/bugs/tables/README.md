@@ -25,3 +25,4 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 | [zeros-in-an-upgrade](zeros-in-an-upgrade.md) | 2027-01-07 | Zeros in an old table made keys absent during an upgrade. |
 | [dropped-store-loses-last-indexes](dropped-store-loses-last-indexes.md) | 2027-01-10 | A dropped `Store` still lost its last indexes. |
 | [mend-outlives-a-lost-slot](mend-outlives-a-lost-slot.md) | 2027-01-10 | Damage to a slot in both tables, during its mend, gave one stale read. |
+| [mend-outlives-a-replay](mend-outlives-a-replay.md) | 2027-01-10 | A late mend could fill a wiped cell that a replay had passed over. |

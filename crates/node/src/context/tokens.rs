@@ -118,6 +118,6 @@ pub struct Advance {
     pub layout: Layout,
     /// It was not stale, so this is a replay.
     pub is_current: bool,
-    /// It only makes sure that no correction brings back what `seen` was.
+    /// It only makes sure that no correction or late mend brings back what `seen` was.
     pub ruins: bool,
 }

@@ -15,8 +15,14 @@ use crate::context::tokens::Advance;
 
 /// The most swaps that may be unanswered.
 const IN_FLIGHT: usize = 4096;
-/// No correction makes a slot of it, and it cannot pass for unwritten memory.
-const RUINED: Cell = [0xFF; CELL_BYTES];
+
+/// What a damaged cell becomes once it has missed the change with this version. No correction makes a slot of it, it
+/// cannot pass for unwritten memory, and no mend from before that change expects it. Ruins sort by their versions.
+fn ruin(version: u64) -> Cell {
+    let mut cell = [0xFF; CELL_BYTES];
+    cell[CELL_BYTES / 2..].copy_from_slice(&u128::from(version).to_be_bytes());
+    cell
+}
 
 #[derive(Default)]
 pub struct Advancing {
@@ -59,7 +65,7 @@ impl Advancing {
             let layout = ctx.map.layout(advance.shard);
             let seen = if is_seen { seen } else { layout.cell(position, Slot::UNUSED) };
             let advance = Advance { layout, is_current, seen, ..advance };
-            let new = if ruins { RUINED } else { layout.cell(position, new) };
+            let new = if ruins { ruin(new.version()) } else { layout.cell(position, new) };
             let offset = table.offset + layout.shape().offset(position);
             let swap =
                 Verb::Swap { offset, expected: layout.bytes(&seen), new: layout.bytes(&new) };
@@ -85,9 +91,10 @@ impl Advancing {
         self.damaged.extend(is_damaged.then_some(advance.shard));
         // A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
         // failing its check until the steward mends it from the other table.
-        let ruins = slot.is_none()
-            && found != Cell::default()
-            && layout.bytes(&found) != layout.bytes(&RUINED);
+        let [least, most] = [advance.new.version(), u64::MAX].map(ruin);
+        let is_ruined =
+            (layout.bytes(&least)..=layout.bytes(&most)).contains(&layout.bytes(&found));
+        let ruins = slot.is_none() && !is_ruined;
         if ruins || slot.is_some_and(|slot| advance.replaces(slot, sound.is_some())) {
             self.todo.push(Advance { seen: found, is_seen: true, ruins, ..advance });
         }
@@ -117,6 +124,45 @@ mod tests {
     use super::*;
     use crate::steward::with_tables;
 
+    /// A mend is a swap that expects the damage, and an earlier steward's may come after a replay or a catch-up.
+    #[test]
+    fn a_change_leaves_no_damage_as_a_late_mend_expects_it() {
+        let table = Extent { server: ServerId(0), offset: 0 };
+        let ctx = &mut with_tables([table]);
+        ctx.pool.add_healthy(table.server);
+        let layout = ctx.map.layout(ShardId(0));
+        let mut raise = |mut cell: Cell, version| {
+            let mut slots = Advancing::default();
+            slots.push(
+                ShardId(0),
+                table.server,
+                0,
+                Slot::in_batch(7, 0, 24, false).with_version(version),
+            );
+            while !slots.is_done() {
+                slots.poll(ctx, |_, _| Some(table), Purpose::CatchUp);
+                let (mut purposes, verb) = ctx.pool.take_unsent(table.server);
+                let (Some(Purpose::CatchUp(advance)), Ok(Verb::Swap { expected, new, .. })) =
+                    (purposes.pop(), Verb::decode(&mut &verb[..]))
+                else {
+                    panic!("no swap was sent")
+                };
+                slots.swapped(advance, Some(&cell));
+                if cell == expected {
+                    cell.copy_from_slice(new);
+                }
+            }
+            assert_eq!(layout.legible(0, &cell), None, "it may have been a newer slot");
+            cell
+        };
+        for damage in [0, 7, 0xFF].map(|byte| [byte; CELL_BYTES]) {
+            let once = raise(damage, 255);
+            let twice = raise(once, 256);
+            assert!(once != damage && twice != damage && twice != once);
+            assert_eq!([255, 256].map(|version| raise(twice, version)), [twice; 2]);
+        }
+    }
+
     #[test]
     fn damage_neither_keeps_an_older_slot_nor_costs_a_newer_one() {
         let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
@@ -137,8 +183,8 @@ mod tests {
             follows(cell)
         };
         assert_eq!(
-            [Cell::default(), RUINED].map(follows),
-            [None; 2],
+            [Cell::default(), ruin(new.version())].map(follows),
+            [Some(true), None],
             "either may have been a newer slot"
         );
         assert_eq!([first, new, later].map(|slot| flipped(slot, &[])), [Some(false), None, None]);
