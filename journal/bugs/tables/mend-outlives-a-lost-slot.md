@@ -32,7 +32,7 @@ Former tables are judged as before, since damage to both of those is not promise
 ## The tests
 
 `steward/shard/mending_tests.rs` runs two fetches, their proofs, their swaps and the second wipe in every order. Its other test has an earlier steward.
-`a_mend_that_is_on_its_way_brings_no_slot_back_that_was_taken_for_lost` has the seed.
+`a_mend_that_is_on_its_way_brings_no_slot_back_that_was_taken_for_lost` has the seed. Of seeds 210000 to 212999 with `--damage-tables`, it was the only one to fail before, and none fails now.
 
 ## What it costs, and what it does not cover
 
