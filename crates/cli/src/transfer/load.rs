@@ -135,8 +135,8 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
     let stop = Stop::on_signal()?;
     source.rows_between_updates =
         source.rows_between_updates.min(args.rate.map_or(u64::MAX, u64::from));
-    let kept =
-        Vec::from_iter(kept_beside(&source.files[0]).iter().map(|it| it.1.display().to_string()));
+    let kept = source.files.iter().flat_map(|file| kept_beside(file));
+    let kept = Vec::from_iter(kept.map(|it| it.1.display().to_string()));
     if !kept.is_empty() {
         let earlier = || format!("earlier dumps are kept as {},", kept.join(", "));
         source.notes.add(earlier, "and may have keys that were lost before this one was made");

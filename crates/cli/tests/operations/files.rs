@@ -179,6 +179,16 @@ fn dumps_that_may_have_the_same_keys_are_not_loaded_together() {
 }
 
 #[test]
+fn a_load_names_the_kept_dumps_of_all_its_files() {
+    let local = Local::start();
+    for name in ["a.csv", "b.csv", "a.csv.kept-1", "b.csv.kept-2"] {
+        fs::write(local.path(name), format!("key,value\n{name},1\n")).unwrap();
+    }
+    let notes = local.json("load a.csv b.csv")["notes"].to_string();
+    assert!(notes.contains("a.csv.kept-1") && notes.contains("b.csv.kept-2"), "{notes}");
+}
+
+#[test]
 fn a_merged_row_that_fails_changes_nothing() {
     let local = Local::start();
     ask::<()>(&local, &format!("HSET u version 1 history {}", "x".repeat(1_000_000)));
