@@ -212,6 +212,20 @@ impl Saved {
         })
     }
 
+    /// Shows each key that has been heard of in the `present` era, with its value and the time of that.
+    pub fn each_present(
+        &self,
+        present: Present,
+        mut visit: impl FnMut(&[u8], Option<Value>, UnixMillis),
+    ) -> Result<()> {
+        self.rows(|key, row| {
+            if present.has(row.stamp) {
+                visit(key, row.value, row.time);
+            }
+            Ok(())
+        })
+    }
+
     /// Shows each key whose value is from before the `present` era, and may have changed unseen since. That is so
     /// for all of another cluster's, since nothing says when that ended. The map must be older than this folder.
     pub fn each_doubtful(

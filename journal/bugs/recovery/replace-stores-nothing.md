@@ -34,7 +34,8 @@ A folder that is moved before its ledger has seen the run still counts as a copy
 ## Still open
 
 `--replace` goes back to the loss, so it also undoes a `SET` or a `DEL` from between the loss and the other's restore. It did so before, for keys whose changes were in the feed. The map does not say when a run began. `replacing_anothers_restore_undoes_no_delete_from_before_that` is expected to fail.
-The cases in which it succeeded and left the other's values have [their own entry](replace-leaves-other-values.md). With no loss at all, `--replace` from a backup stores nothing, and says "Restored 0 keys". `a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost` is expected to fail.
+A refusal was weighed, but the folder's rows cannot tell such a write from one after the other's restore, which `--replace` is meant to undo. So it would refuse wherever a client has written since the loss.
+The cases in which it succeeded and left the other's values have [their own entry](replace-leaves-other-values.md).
 
 ## The test
 

@@ -145,6 +145,43 @@ impl Checks<'_> {
         Ok(())
     }
 
+    /// No key is stored that the folder has heard of since the last loss, so the cluster must hold those as the
+    /// folder does. A key may differ only because a running ledger has yet to read its next change.
+    pub fn expect_live_values(&self) -> Result<()> {
+        let read = || -> Result<_> {
+            let (saved, mut rows) = (Saved::open(&self.args.data)?, FxHashMap::default());
+            let now = self.store.wall();
+            saved.each_present(self.present, |key, value, time| {
+                let value = value.filter(|it| it.expires.is_none_or(|at| at > now));
+                let hash = value.map(|it| digest(it.kind, &it.bytes, it.expires));
+                rows.insert(key.to_vec(), (hash, time));
+            })?;
+            Ok((saved, rows))
+        };
+        let (saved, mut differing) = read()?;
+        if differing.is_empty() {
+            return Ok(());
+        }
+        let (live, began) = (self.live_keys(&saved)?, Instant::now());
+        drop(saved);
+        differing.retain(|key, (hash, _)| live.get(key) != hash.as_ref());
+        while !differing.is_empty() {
+            let map = self.map(MapVersion(1))?;
+            let readiness = Readiness::of(&self.args.data, &map, map.version.next())?;
+            ensure!(
+                began.elapsed()
+                    < if readiness == Readiness::CatchingUp { PATIENCE } else { STARTING },
+                "the cluster has later values for {} of the ledger's, and a restore goes back only across a loss; \
+                 to go back to this folder's values, restore it in a new cluster",
+                plural(differing.len() as u64, "key")
+            );
+            thread::sleep(LOOK);
+            let (_, rows) = read()?;
+            differing.retain(|key, row| rows.get(key) == Some(row));
+        }
+        Ok(())
+    }
+
     /// Counts the lost keys whose last changes the ledger may lack.
     pub fn count_doubtful(&self, guarded: MapVersion) -> Result<u64> {
         // Until then the map may list a steward that has died.

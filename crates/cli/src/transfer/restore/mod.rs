@@ -117,6 +117,12 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
             .any(|it| !saved.has_made(it) || it.overrules && !it.has_ended);
     if overrules {
         checks.expect_own_values(restores)?;
+    } else if checks.args.replace
+        && checks.args.stale
+        // Keys that are half replaced stay closed until a run ends.
+        && restores.guard_of_any(&keys) < Some(Guard::Replaced)
+    {
+        checks.expect_live_values()?;
     }
     let run = Run {
         id,

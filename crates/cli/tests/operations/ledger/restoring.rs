@@ -555,14 +555,15 @@ fn replacing_anothers_restore_undoes_no_delete_from_before_that() {
     assert_eq!(budgets(&local), [None], "the delete is undone");
 }
 
-/// A known issue: it passes over every key that the folder has heard of since the last loss.
 #[test]
-#[should_panic(expected = "it has stored nothing")]
 fn a_backup_replaces_the_live_keys_or_is_refused_although_nothing_was_lost() {
     let local = with_dead_ledger();
     write(&local, &["DECRBY budget:0 900"]);
     let done = local.command("restore ledger-0 --replace --stale").output().unwrap();
     assert!(!done.status.success() || budgets(&local) == [Some(1000)], "it has stored nothing");
+    let complaint = String::from_utf8_lossy(&done.stderr);
+    assert!(complaint.contains("later values for 1 key"), "{complaint}");
+    assert_eq!(ask::<i64>(&mut local.redis(0), "INCR budget:0"), 101);
 }
 
 #[test]
