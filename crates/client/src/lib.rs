@@ -52,6 +52,8 @@ mod wakes;
 pub use config::{Config, JoinError};
 pub use flow::Flow;
 pub use give_up::less_hand_back;
+#[doc(hidden)]
+pub use hotshard_format::feed::SURE_NOTE_BYTES;
 pub use hotshard_format::fields::{Field, Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};

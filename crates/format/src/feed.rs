@@ -13,12 +13,21 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use crate::encoding::append;
-use crate::fields::{Field, FieldsBuf};
+use crate::fields::{Field, FieldsBuf, MARK_BYTES};
 use crate::ids::{BatchNumber, Incarnation, LedgerId, MapVersion};
 use crate::record::{Content, Kind};
 use crate::seen::Seen;
 use crate::time::{NotBehind, UnixMillis};
 use crate::write::{Error, Expiry, Outcome, Write};
+use crate::{LONGEST_FLOAT, MAX_ID, MIN_SEGMENT_BYTES};
+
+/// The most notes that a group holds. With a value and an open batch they fit in a segment.
+pub const fn room_for_notes(segment_bytes: u32) -> usize {
+    segment_bytes as usize / 2
+}
+
+/// A group has room for notes of this length in every cluster.
+pub const SURE_NOTE_BYTES: usize = room_for_notes(MIN_SEGMENT_BYTES);
 
 /// The keys that a ledger follows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,6 +283,43 @@ impl<'a> Asked<'a> {
         })
     }
 }
+
+impl Write {
+    /// The most that it adds to its key's notes, whatever the key holds. Whatever puts writes together
+    /// must count this, since notes that pass a group's room all give way to a gap.
+    #[doc(hidden)]
+    pub fn most_noted(&self) -> usize {
+        let of_step = |step: &Self| match step {
+            // Fields are noted as they were asked for and as they took effect, and again if they expire at once.
+            Self::SetFields { replace: false, .. } => 3 * step.payload() + MARK_BYTES,
+            Self::SetFields { .. }
+            | Self::PutHash { .. }
+            | Self::DeleteFields(_)
+            | Self::ExpireFields { .. }
+            | Self::GetAndExpireFields { .. } => 2 * step.payload() + MARK_BYTES,
+            Self::PutFields { fields, .. } => {
+                2 * step.payload() + MARK_BYTES * (1 + fields.fields().len())
+            }
+            Self::IncrementFloat(_) | Self::IncrementFieldFloat { .. } => {
+                step.payload() + LONGEST_FLOAT
+            }
+            Self::SpendFieldsOnce { amounts, .. } => {
+                step.payload() + MAX_ID + amounts.len() * (size_of::<Seen>() + SPENT_FIELD)
+            }
+            Self::SpendOnce { .. }
+            | Self::IncrementOnce { .. }
+            | Self::IncrementUpTo { .. }
+            | Self::Remember(_) => MAX_ID + size_of::<Seen>(),
+            _ => step.payload(),
+        };
+        self.steps().iter().map(|step| MOST_FRAMING + of_step(step)).sum()
+    }
+}
+
+/// The most that the numbers and lengths take in a step's note, and in the notes that it brings about.
+const MOST_FRAMING: usize = 128;
+/// The most that a field's length of name and what is left in it take.
+const SPENT_FIELD: usize = 16;
 
 /// The notes of a group in the making.
 #[derive(Clone, Debug, Default)]

@@ -44,6 +44,8 @@ pub const MAX_ID: usize = 64;
 pub const MAX_STEPS: usize = 10_000;
 /// The most that the steps of an atomic list carry, and the most that they return.
 pub const MAX_LIST_BYTES: usize = MAX_VALUE + MAX_VALUE / 4;
+/// No float that is read or printed is this long.
+pub const LONGEST_FLOAT: usize = 5 << 10;
 /// The size of a bucket, in every pool format.
 pub const BUCKET_BYTES: u64 = 256;
 /// The most segments that a slot can address.

@@ -1,14 +1,17 @@
 //! What a consumer of `tail` can rely on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
-use hotshard_client::{Fields, Kind, Store, Write};
+use hotshard_client::{
+    Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, Store, UnixMillis, Write, WriteId,
+};
 use hotshard_cluster::{Role, Signal};
+use redis::ConnectionLike;
 use serde_json::Value;
 
 use crate::support::{Local, PATIENCE, Running, eventually, hotshard, succeeds};
@@ -225,4 +228,73 @@ fn the_cursor_passes_no_line_that_a_dead_consumer_left_in_the_pipe() {
     }
     assert!(succeeds(&mut tail(&["--cursor=cursor"])).contains("budget:1"));
     assert_eq!(succeeds(&mut tail(&["--cursor=cursor"])), "");
+}
+
+/// Makes `k:h` a hash with a budget, and with a field whose name has this length.
+fn with_long_name(length: usize) -> (Local, String) {
+    let (local, name) = (Local::with(|spec| spec.ledger = vec!["k:".into()]), "n".repeat(length));
+    let mut set = redis::cmd("HSET");
+    set.arg(&["k:h", "total", "1000000", &name, "1"]);
+    eventually("the hash is set", || set.exec(&mut local.redis(0)).is_ok());
+    (local, name)
+}
+
+/// Returns the number of gaps that `k:h` has, if the feed has a spend with each of these ids.
+#[track_caller]
+fn gaps_beside(local: &Local, spent: &[String]) -> usize {
+    assert!(!spent.is_empty());
+    let mut lines = Vec::new();
+    // The same steward notes a later change to the key after all of those.
+    eventually("the ledger has the last change", || {
+        send(&mut local.redis(0), "k:h", &["SET last"]);
+        lines = self::lines(local);
+        lines.iter().any(|line| line["value"] == "last")
+    });
+    let fed = BTreeSet::from_iter(lines.iter().filter_map(|line| line["id"].as_str()));
+    assert_eq!(
+        spent.iter().filter(|id| !fed.contains(id.as_str())).count(),
+        0,
+        "spends are missing"
+    );
+    lines.iter().filter(|line| line["op"] == "gap" && line["key"] == "k:h").count()
+}
+
+/// The notes of a new expiry have the field's name twice.
+#[test]
+fn a_pipeline_whose_notes_outgrow_a_group_is_fed_whole() {
+    let ((local, name), mut pipeline) = (with_long_name(20_000), redis::pipe());
+    for nth in 0..200 {
+        pipeline.cmd("HPEXPIREAT").arg("k:h").arg(FAR + nth).arg(&["FIELDS", "1", &name]);
+        pipeline.cmd("HS.HSPEND").arg("k:h").arg(nth).arg("total").arg(1);
+    }
+    let packed = pipeline.get_packed_pipeline();
+    let replies = local.redis(0).req_packed_commands(&packed, 0, 400).unwrap();
+    let spends = replies.iter().skip(1).step_by(2).enumerate();
+    let spent = spends.filter(|(_, reply)| reply.as_sequence().is_some());
+    assert_eq!(gaps_beside(&local, &Vec::from_iter(spent.map(|(nth, _)| nth.to_string()))), 0);
+}
+
+#[test]
+fn a_list_that_is_too_long_for_the_feed_takes_no_other_write_with_it() {
+    let (local, name) = with_long_name(600_000);
+    let (store, mut spent) = (local.embed(), Vec::new());
+    let retime = |at| Write::ExpireFields {
+        names: FieldsBuf::names([&name]),
+        expiry: Expiry::At(UnixMillis(at)),
+        guard: ExpiryGuard::default(),
+    };
+    let spend = |id: &String| {
+        let (amounts, id) = (vec![("total".into(), 1)], WriteId::new(id).unwrap());
+        store.write("k:h", Write::SpendFieldsOnce { amounts, id })
+    };
+    for round in 0..5 {
+        let ids = [0, 1, 2].map(|nth| format!("{round}-{nth}"));
+        let list = || store.atomically("k:h", [retime(FAR), retime(FAR + 1)]);
+        let sent = ids.each_ref().map(|id| (spend(id), list()));
+        for (id, (spend, list)) in ids.into_iter().zip(sent) {
+            spent.extend(spend.wait().is_ok().then_some(id));
+            _ = list.wait();
+        }
+    }
+    assert!(gaps_beside(&local, &spent) > 0);
 }

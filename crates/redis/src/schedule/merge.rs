@@ -5,7 +5,7 @@
 //! them, so they may take effect at one instant, in order.
 //!
 //! They go as the steps of one list. None is summed or left out, since the store must see each id,
-//! and a ledger each change.
+//! and a ledger each change. So a list also ends where the notes for a ledger might not fit.
 //!
 //! A write that returns values goes as a list too, which begins with a limit on what it may return.
 //! So it needs room only for what is expected, and runs again with more if that was too little.
@@ -17,7 +17,8 @@ use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
 use hotshard_client::{
-    Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Moment, Outcome, Write,
+    Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Moment, Outcome,
+    SURE_NOTE_BYTES, Write,
 };
 
 use super::{MAX_BLOCKED, Place, Schedule, Work};
@@ -108,12 +109,14 @@ impl Schedule {
         let ((_, first), room) = (self.mergeable(place)?, self.peek(place).returned_bytes);
         let (mut members, mut steps) = (Vec::new(), Vec::new());
         let (mut values, mut bytes) = (usize::from(shows_value(first)), first.payload());
+        let mut noted = first.most_noted();
         for (next, write) in self.followers(place) {
             values += usize::from(shows_value(write));
             bytes += write.payload();
+            noted += write.most_noted();
             let lacks_room = shows_value(write) && values * self.room_for_value() > room;
             let fits = bytes <= MAX_LIST_BYTES && has_few_steps(first) && has_few_steps(write);
-            if lacks_room || !fits {
+            if lacks_room || !fits || noted > SURE_NOTE_BYTES {
                 break;
             }
             if members.is_empty() {
@@ -176,7 +179,7 @@ pub(super) fn shows_value(write: &Write) -> bool {
     write.steps().iter().any(Write::shows_value)
 }
 
-/// Whether the longest line of such writes fits in one list.
+/// Whether the longest line of such writes keeps to the limits on one list.
 fn is_short(write: &Write) -> bool {
     has_few_steps(write) && write.payload() <= MAX_LIST_BYTES / LINE
 }

@@ -8,8 +8,7 @@ use num_bigint::BigUint;
 use rustc_apfloat::ieee::X87DoubleExtended as Extended;
 use rustc_apfloat::{Float, Round, Status};
 
-/// No number that is read or printed is this long.
-pub const LONGEST: usize = 5 << 10;
+pub const LONGEST: usize = hotshard_format::LONGEST_FLOAT;
 const PLACES: u32 = 17;
 /// Every number but zero lies between these powers of ten.
 const MAGNITUDES: (i64, i64) = (-4952, 4934);

@@ -13,7 +13,7 @@ mod value;
 use std::cell::OnceCell;
 
 use hotshard_format::MAX_VALUE;
-use hotshard_format::feed::{Notes, Op};
+use hotshard_format::feed::{Notes, Op, room_for_notes};
 use hotshard_format::fields::{Field, Fields, MARK_BYTES};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
@@ -206,11 +206,18 @@ impl<'a> State<'a> {
         self.notes = ctx.map.feed.follows(key).then(Notes::default);
     }
 
-    /// The group for the feed, if anything was noted. With a value and an open batch it fits in a segment.
+    /// Whether the write must wait for the next group, since its notes could cost this one those that it has.
+    #[inline]
+    pub fn is_too_noted_for(&self, ctx: &Context, write: &Write) -> bool {
+        let noted = self.notes.as_ref().map_or(0, Notes::length);
+        noted > 0 && noted + write.most_noted() > room_for_notes(ctx.map.settings.segment_bytes)
+    }
+
+    /// The group for the feed, if anything was noted.
     #[inline]
     pub fn noted(&mut self, ctx: &Context, key: &[u8]) -> Option<Vec<u8>> {
         let notes = self.notes.take().filter(|notes| notes.length() > 0)?;
-        Some(notes.into_group(key, self.content(), ctx.map.settings.segment_bytes as usize / 2))
+        Some(notes.into_group(key, self.content(), room_for_notes(ctx.map.settings.segment_bytes)))
     }
 
     /// The reply to a write whose id the key has seen.

@@ -359,3 +359,43 @@ fn an_id_that_is_used_for_another_kind_of_write_changes_nothing_alone_or_in_a_li
         }
     }
 }
+
+#[test]
+fn no_write_is_noted_at_more_length_than_it_says() {
+    let names = Vec::from_iter((0..500).map(|nth| format!("{nth:0200}")));
+    let timed = |at| {
+        let expires = Some(UnixMillis(at));
+        let field = |name| Field { name, value: b"", expires };
+        FieldsBuf::from_iter(names.iter().map(|name| field(name.as_bytes())))
+    };
+    let (plain, id) = (FieldsBuf::names(&names), WriteId::new([7; 64]).unwrap());
+    let (expiry, guard) = (Expiry::At(UnixMillis(u64::MAX / 2)), ExpiryGuard::default());
+    let put_fields =
+        |fields, expiry| Write::PutFields { fields, expiry, if_key: None, if_fields: None };
+    let budgets = FieldsBuf::from_iter(names.iter().map(|name| (name, i64::MAX.to_string())));
+    let writes = [
+        Write::Delete { return_old: false },
+        put(&names.concat(), Condition::Always, false),
+        Write::IncrementOnce { by: i64::MIN, id, expiry },
+        Write::IncrementFloat("1e4900".into()),
+        Write::IncrementFieldFloat { name: "f".into(), by: "1e4900".into() },
+        Write::PutHash { fields: timed(1), condition: Condition::Always, expiry },
+        Write::SetFields { fields: timed(1), replace: false },
+        Write::SetFields { fields: timed(1), replace: true },
+        put_fields(budgets, expiry),
+        put_fields(plain.clone(), Expiry::Keep),
+        put_fields(plain.clone(), Expiry::At(UnixMillis(1))),
+        Write::DeleteFields(plain.clone()),
+        Write::ExpireFields { names: plain.clone(), expiry: Expiry::Never, guard },
+        Write::GetAndExpireFields { names: plain, expiry: Expiry::AfterMillis(9) },
+        Write::SpendFieldsOnce { amounts: vec![(names[0].clone().into(), 1); 500], id },
+    ];
+    for (first, second) in (0..writes.len()).flat_map(|a| (0..writes.len()).map(move |b| (a, b))) {
+        let mut state = State::default();
+        _ = state.apply(writes[first].clone(), TERMS);
+        state.notes = Some(Notes::default());
+        _ = state.apply(writes[second].clone(), TERMS);
+        let (noted, most) = (state.notes.unwrap().length(), writes[second].most_noted());
+        assert!(noted <= most, "write {second} after {first}: {noted} > {most}");
+    }
+}
