@@ -36,10 +36,10 @@ pub fn run(args: Args) -> Result<()> {
     let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
     let kind = output.metadata()?.file_type();
     // A full disk or a kill can have cut the last run's output short.
-    let mut may_be_torn = kind.is_file() && !stdio::ends_a_line(&output).unwrap_or(false);
+    let mut is_torn = kind.is_file() && matches!(stdio::ends_a_line(&output), Ok(false));
     // A cursor must not outlive a power cut, or a consumer's death, that the lines before it do not.
     let mut deliver = |lines: &[u8]| {
-        if !lines.is_empty() && mem::take(&mut may_be_torn) {
+        if !lines.is_empty() && mem::take(&mut is_torn) {
             output.write_all(b"\n")?;
         }
         output.write_all(lines)?;

@@ -45,5 +45,5 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [ledger-joins-during-a-load](ledger-joins-during-a-load.md) | 2027-01-10 | A ledger that joined during the load of an old dump lost its values. |
 | [ledger-alert-clears-by-itself](ledger-alert-clears-by-itself.md) | 2027-01-10 | The alert for a ledger that was down cleared after an hour. |
 | [replace-leaves-other-values](replace-leaves-other-values.md) | 2027-01-10 | `restore --replace` succeeded and left other values. |
-| [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short. |
+| [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short (open for a file that it cannot read). |
 | [hash-spends-fill-the-feed](hash-spends-fill-the-feed.md) | 2027-01-10 | The manual's size of a spend in the feed was wrong for hashes. |

@@ -14,14 +14,16 @@ An independent test of the clients and the feed found it.
 
 ## The fix
 
-Before its first line, `tail` ends the last line of a regular file, unless it can read that this is whole. The fragment stays, since the file is the user's and a consumer may have read it already.
+Before its first line, `tail` ends the last line of a regular file, if it reads that this is unfinished. The fragment stays, since the file is the user's and a consumer may have read it already.
 Cutting the file back after a failed write would not have covered a kill.
 
 ## The test
 
 `a_line_that_was_cut_short_comes_again_on_a_line_of_its_own` in `crates/cli/tests/operations/appending.rs`.
 
-## What it costs
-
-A file that `tail` may write but not read gets an empty line at each start.
 The tester's script now finds all 45 spends on valid lines. It still reports the fragment, on a line of its own, and a reader must skip that.
+
+## What is left
+
+At first a file that `tail` may write but not read got a line feed at each start (99c21c7e). A second independent test showed that a strict reader rejects those empty lines, with no fault at all.
+Such a file is now left alone, so the bug is open for it. The case `tail_glues_lines_in_an_unreadable_file` shows that.
