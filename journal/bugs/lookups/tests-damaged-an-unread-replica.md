@@ -6,7 +6,7 @@ CI found it. The tests were wrong, and the store is unchanged.
 
 ## How it showed
 
-`a_hot_record_that_only_lookups_read_is_mended` failed once, after about 60 s. Its message was lost. It then passed 40 of 40 runs on crowded cores.
+`a_hot_record_that_only_lookups_read_is_mended` failed once, after about 60 s. Its message was lost. It then passed 40 of 40 runs on crowded cores, but in one of two runs of all the tests it "gave up waiting until it is mended".
 
 ## The cause
 
@@ -23,7 +23,9 @@ The first guesses were that a copy or an owner kept lookups from the pool, or th
 
 ## The fix
 
-The first test asks for the key twice in a batch, which reads both replicas. It damages each in turn, and checks every answer. It fails if the node drops the reader's suspects.
+The first test asks for the key twice in a batch, which reads both replicas. It damages each in turn, and checks every value that comes back, though it still ignores errors. It fails if the node drops the reader's suspects.
 The second reads through a new node in each try, and demands that all 40 records are mended, where one was enough. It passed 4 of 4 runs with the stopped server, and fails if the node writes no mend.
 
 The other tests of damage write to what they damage, leave only one replica to read, or read 500 slots in a batch, for which no copy answers.
+
+An independent check found the old tests wrong and the new ones stricter. Each passed 30 of 30 runs, and failed with its fix taken out.

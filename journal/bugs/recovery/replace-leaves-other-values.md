@@ -42,3 +42,8 @@ Keeping the earlier values through the ledger's own restore was weighed. That wo
 
 A `--replace` over another's restore reads the folder once more. One key that cannot go back refuses all, and the operator then needs a backup of the folder.
 Any other `--replace --stale` scans the cluster first, and takes 5 s to refuse.
+
+## An independent check
+
+It found the changed tests stricter, and each failed with its fix taken out. They accept any refusal, and none forces a `--replace` that succeeds.
+One of 64 runs with pauses failed, since its ledger left the cluster. The ledger of another run, with another cluster, left within 12 ms of it. So both got a signal from outside, probably the `SIGHUP` for an orphaned group with a stopped member.

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 
+use redis::Commands;
+
 use crate::support::{Local, eventually, hotshard, succeeds};
 
 #[test]
@@ -12,7 +14,7 @@ fn a_line_that_was_cut_short_comes_again_on_a_line_of_its_own() {
         command.current_dir(&local.dir);
         command
     };
-    crate::pipelines::ask::<()>(&local, "SET budget:1 100");
+    eventually("it is stored", || local.redis(0).set::<_, _, ()>("budget:1", 100).is_ok());
     eventually("the ledger has the change", || succeeds(&mut tail()).contains("budget:1"));
     let (lines, path) = (succeeds(&mut tail()), local.path("feed"));
     let torn = &lines[..10];
