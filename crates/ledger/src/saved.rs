@@ -38,7 +38,7 @@ pub struct Overall {
 
 /// The keys for which a folder has nothing from before the present era.
 pub struct Remaining {
-    /// For each, whether the feed shows that a restore gave it a value.
+    /// For each, whether the feed shows that a restore gave it a value, or may have deleted the folder's own.
     keys: foldhash::HashMap<Vec<u8>, bool>,
     /// A restore from this folder may have passed the retention.
     may_hide_own_restore: bool,
@@ -167,6 +167,8 @@ impl Saved {
         }
         let (mut sought, mut is_earlier) = (foldhash::HashMap::default(), false);
         let mut may_hide_own_restore = false;
+        // The feed of a ledger that joined after its own restore lacks that, so a key that was deleted may have had a value of its own.
+        let counts_deletes = !self.own_runs.is_empty() && self.was_stale_before_rival(present);
         self.each_value(present, |key, last| {
             sought.extend((last == Last::Present).then(|| (key.to_vec(), false)))
         })?;
@@ -180,7 +182,8 @@ impl Saved {
                 if present.has(stamp) {
                     for (group, _) in Group::all_in(&page.groups) {
                         if let Some(is_restored) = sought.get_mut(group.key) {
-                            *is_restored |= group.left.is_some() && is_by_restore(&group);
+                            *is_restored |=
+                                (counts_deletes || group.left.is_some()) && is_by_restore(&group);
                         }
                     }
                     continue;

@@ -47,3 +47,4 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [replace-leaves-other-values](replace-leaves-other-values.md) | 2027-01-10 | `restore --replace` succeeded and left other values. |
 | [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short (open for a file that it cannot read). |
 | [hash-spends-fill-the-feed](hash-spends-fill-the-feed.md) | 2027-01-10 | The manual's size of a spend in the feed was wrong for hashes. |
+| [replace-leaves-a-key-deleted](replace-leaves-a-key-deleted.md) | 2027-01-10 | `restore --replace --stale` succeeded without a key that another's restore had deleted. |

@@ -41,7 +41,7 @@ pub fn cut_power(local: &mut Local) {
     (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
 }
 
-fn lose_all(local: &mut Local) {
+pub fn lose_all(local: &mut Local) {
     cut_power(local);
     succeeds(&mut local.command("accept-loss"));
     local.wait_serving();
@@ -490,9 +490,13 @@ fn is_replaced_or_refused(local: &Local) -> bool {
 }
 
 fn await_sets(local: &Local, least: usize) {
+    await_op(local, "set", least)
+}
+
+fn await_op(local: &Local, op: &str, least: usize) {
     eventually("the better ledger has followed", || {
         let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
-        text.matches(r#""op":"set""#).count() >= least
+        text.matches(&format!(r#""op":"{op}""#)).count() >= least
     })
 }
 
@@ -538,6 +542,38 @@ fn a_ledger_that_joins_after_anothers_restore_can_replace_it() {
     assert!(is_replaced_or_refused(&new), "the other's values stay");
     succeeds(&mut new.command("restore good --replace --stale"));
     assert_eq!(ask::<i64>(&mut new.redis(0), "GET key:0"), 100);
+}
+
+/// It has `key:1` only from scans, and its feed lacks its own restore.
+#[test]
+fn a_ledger_that_joins_after_its_own_restore_leaves_no_key_deleted_by_anothers() {
+    let mut old = Local::with(|spec| spec.ledger = vec!["key:".into()]);
+    write(&old, &["SET key:0 1000"]);
+    settle(&old);
+    old.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&old, &["SET key:1 7"]);
+    let good = super::scanned(&old, "--data good");
+    write(&old, &["DECRBY key:0 900"]);
+    await_op(&old, "increment", 1);
+    let Local { cluster, dir } = old;
+    drop((good, cluster));
+    let new = Local::start();
+    for folder in ["ledger-0", "good"] {
+        fs::rename(dir.path().join(folder), new.path(folder)).unwrap();
+    }
+    succeeds(&mut new.command("restore good --stale"));
+    let _good = super::scanned(&new, "--data good");
+    succeeds(&mut new.command("restore ledger-0 --replace"));
+    await_op(&new, "delete", 1);
+    let done = new.command("restore good --replace --stale").output().unwrap();
+    let complaint = String::from_utf8_lossy(&done.stderr);
+    let keys: [Option<i64>; 2] = ask(&mut new.redis(0), "MGET key:0 key:1");
+    if done.status.success() {
+        assert_eq!(keys, [Some(100), Some(7)], "the other's delete stays");
+    } else {
+        assert!(complaint.contains("no longer has its own values"), "{complaint}");
+        assert_eq!(keys, [Some(1000), None]);
+    }
 }
 
 /// A known issue: it goes back to the loss, and not just to the other's restore.
