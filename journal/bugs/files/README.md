@@ -34,3 +34,5 @@ These bugs are about loading and dumping files, and about what a ledger's feed s
 | [cursor-passes-lines-in-the-pipe](cursor-passes-lines-in-the-pipe.md) | 2027-01-10 | A consumer that died lost the lines in its pipe. |
 | [load-after-a-loss-that-mended-itself](load-after-a-loss-that-mended-itself.md) | 2027-01-10 | With no loss to accept, the load of an earlier dump brought a ledger's erased keys back. |
 | [kept-dumps-of-later-files](kept-dumps-of-later-files.md) | 2027-01-10 | `load` named only the kept dumps of its first file. |
+| [lost-folder-loads-no-budgets](lost-folder-loads-no-budgets.md) | 2027-01-10 | Open: with a ledger's folder lost, `load` leaves its keys for a restore. |
+| [retired-ledgers-keys-are-left-out](retired-ledgers-keys-are-left-out.md) | 2027-01-10 | Open: `load` leaves out the keys of a retired ledger. |

@@ -54,7 +54,8 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(file) = &file {
         note(format!(
             "Nothing shows whether {} values are live, or were deleted or replaced. They are saved in \
-             {file}.\nRemove the lines that you do not want, and run `hotshard load --if-absent` on it.",
+             {file}.\nRemove the lines that you do not want, and run `hotshard load --if-absent` on it. \
+             If a ledger follows some of its keys, run `hotshard restore` first, and add --ledger-keys.",
             disputed.values()
         ));
     }

@@ -248,7 +248,8 @@ impl LedgerKeys {
         if self.old > 0 {
             notes.add(
                 || subject(self.old),
-                "which `hotshard restore` gives back; --ledger-keys loads them too",
+                "which `hotshard restore` gives back; if the ledger's folder is lost, or it was retired, \
+                 load them with --ledger-keys",
             );
         }
         if self.recent > 0 {

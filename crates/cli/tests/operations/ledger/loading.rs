@@ -1,7 +1,12 @@
 //! What `load` does with a dump's rows for a ledger's keys.
 
-use super::{ask, tail, with_ledger};
-use crate::support::{Local, fails, succeeds};
+use std::fs;
+
+use hotshard_cluster::Role;
+
+use super::restoring::lose_all;
+use super::{ask, is_refused_as_lost, tail, with_ledger};
+use crate::support::{Local, eventually, fails, succeeds};
 
 fn values(local: &Local) -> [Option<i64>; 3] {
     ask(&mut local.redis(0), "MGET budget:erased budget:spent other")
@@ -51,4 +56,45 @@ fn a_dump_fills_a_new_cluster_whose_ledger_is_new_too() {
     tail(&new, "ledger-0", 1);
     succeeds(new.command("load").arg(dir.path().join("all.dump")));
     assert_eq!(values(&new), [Some(1000), Some(1000), Some(1)]);
+}
+
+/// A cluster that has lost all that `all.dump` has, and has given up its ledger, whose folder is gone.
+fn with_ledger_given_up() -> Local {
+    let mut local = changed_since_dumps();
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    fs::remove_dir_all(local.path("ledger-0")).unwrap();
+    lose_all(&mut local);
+    succeeds(&mut local.command("accept-loss --no-restore"));
+    for probe in ["SET budget:erased 0 XX", "SET budget:spent 0 XX"] {
+        eventually("the key waits no more", || !is_refused_as_lost(&mut local.redis(0), probe));
+    }
+    local
+}
+
+#[test]
+fn the_keys_of_a_ledger_whose_folder_is_lost_are_loaded_when_asked_for() {
+    let local = with_ledger_given_up();
+    succeeds(&mut local.command("load all.dump --if-absent --ledger-keys"));
+    assert_eq!(values(&local), [Some(1000), Some(1000), Some(1)]);
+}
+
+/// A known issue: the map keeps the row of a ledger that was given up.
+#[test]
+#[should_panic(expected = "they are left for a restore")]
+fn the_keys_of_a_ledger_that_was_given_up_are_loaded_from_an_earlier_dump() {
+    let local = with_ledger_given_up();
+    succeeds(&mut local.command("load all.dump --if-absent"));
+    assert_eq!(values(&local), [Some(1000), Some(1000), Some(1)], "they are left for a restore");
+}
+
+/// A known issue, for the same cause.
+#[test]
+#[should_panic(expected = "it is left out")]
+fn a_key_that_was_made_after_its_ledger_was_retired_is_loaded() {
+    let local = with_ledger_given_up();
+    ask::<()>(&mut local.redis(0), "SET budget:spent 5");
+    succeeds(&mut local.command("dump later.dump"));
+    ask::<()>(&mut local.redis(0), "DEL budget:spent");
+    succeeds(&mut local.command("load later.dump --if-absent"));
+    assert_eq!(values(&local)[1], Some(5), "it is left out");
 }
