@@ -67,6 +67,8 @@ counters! {
     relocated_bytes,
     /// Pages of the index that the cleaner walked
     pages_walked,
+    /// Keys, batches and segments that the cleaner checked for unreadable slots' records, without a round's repeats
+    search_steps,
     /// About how many bytes of the log clients' writes took
     stored_bytes,
     /// Expired keys that were deleted

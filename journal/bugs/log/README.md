@@ -19,4 +19,4 @@ These bugs are about the log of records, and its cleaning. The [design](../../de
 | [silent-origin-holds-back-twice-the-log](silent-origin-holds-back-twice-the-log.md) | 2027-01-07 | A silent origin held back twice as much of the log as it had to. |
 | [wiped-last-batch](wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passed for the end of the log. |
 | [wiped-segment-loses-writes](wiped-segment-loses-writes.md) | 2027-01-08 | A wiped segment lost a dead node's last writes. |
-| [slow-search-abandons-rounds](slow-search-abandons-rounds.md) | 2027-01-10 | A slow search for an awaited slot's record gets each round abandoned (open). |
+| [slow-search-abandons-rounds](slow-search-abandons-rounds.md) | 2027-01-10 | A slow search for an awaited slot's record gets each round abandoned. |

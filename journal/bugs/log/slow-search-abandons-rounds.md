@@ -1,4 +1,4 @@
-# A slow search for an awaited slot's record gets each round abandoned (open)
+# A slow search for an awaited slot's record gets each round abandoned
 
 Date: 2027-01-10
 
@@ -11,13 +11,23 @@ In `a_table_that_only_an_absent_server_has_stops_no_put_to_another_shard`, no pu
 ## The cause
 
 While a slot is [awaited](../tables/unreadable-slot-stops-puts.md), its steward reads every victim whole (`steward/shard/unclaimed.rs`), and begins again in each round.
-The leader counts only relocations, forfeits and surveys as progress (`cleaner/supervision.rs`). So a search that outlasts its patience never ends.
+The leader counted only relocations, forfeits and surveys as progress (`cleaner/supervision.rs`). So a search that outlasted its patience never ended.
 
 A trial build counted each batch of the search as a relocation. After 80 s on the same four cores, its six clusters had abandoned no round, and six unchanged ones 1 to 8 each.
 
+## The fix
+
+Nodes report a new counter, `search_steps`, which the leader takes for progress. It counts each key, batch and victim that a search gets past.
+A search that begins again in the same round counts only once it gets further than before. So no search can keep a round for good.
+
+## The tests
+
+- `a_round_waits_for_a_search_as_long_as_that_advances` in `crates/control/tests/cluster/cleaning.rs` lets a search of 20 s either end or get stuck halfway.
+- `a_search_counts_only_while_it_gets_further_than_before_in_its_round` in `crates/node/src/steward/upkeep/clean.rs` checks the counter.
+
 ## What is left
 
-The search needs a counter of its own that the leader watches. That changes the nodes' reports, and is not built. No test shows the bug in every run.
+The walk of an index is still no progress, since it may fetch the same page again and again. No round was seen to fail for that.
 
 ## Two mistakes in the tests' preparations
 

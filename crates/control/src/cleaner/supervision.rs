@@ -14,7 +14,7 @@ use crate::leader::View;
 use crate::pool::Supply;
 use crate::state::{Homes, Round};
 
-/// A round in which nothing is moved or cleaned for this long is abandoned. It doubles each time.
+/// A round in which nothing is moved, searched or cleaned for this long is abandoned. It doubles each time.
 const STALL: Duration = Duration::from_secs(5);
 /// The same, without doubling, when there is no space to move records to.
 const STARVED: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const STARVED: Duration = Duration::from_secs(1);
 pub(super) struct Running {
     pub round: MapVersion,
     pub late: Late,
-    /// The pending shards and the count of relocations and of surveys' parts.
+    /// The pending shards and the count of relocations, searches' steps and surveys' parts.
     advanced: Aged<(usize, u64)>,
     /// The count of relocated bytes when it was first seen, and last.
     relocated: (u64, u64),
@@ -56,7 +56,8 @@ impl Cleaner {
         let starved = supply.free <= supply.deep
             || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
         let patience = if starved { STARVED } else { STALL * (1 << view.stock.failures().min(4)) };
-        let value = (round.pending.len(), totals.relocations + totals.forfeits + view.stock.parts);
+        let steps = totals.relocations + totals.forfeits + totals.search_steps + view.stock.parts;
+        let value = (round.pending.len(), steps);
         let running = match &mut self.running {
             Some(running) if running.round == name => running,
             other => {

@@ -486,6 +486,22 @@ fn each_side_of_a_large_pool_has_a_replica_of_nearly_every_segment() {
     assert!(all > 500 && split * 100 >= all * 99, "{split} of {all}");
 }
 
+#[test]
+fn a_round_waits_for_a_search_as_long_as_that_advances() {
+    for (advances, finished) in [(20_000, 1), (10_000, 0)] {
+        let mut cluster = filled(&Shape::default(), 60);
+        cluster.within(ms(9000), |c| c.map().globals.round.is_none());
+        cluster.nodes.iter_mut().for_each(|node| node.searches(ms(20_000), ms(advances)));
+        cluster.world.records.put_rate = 200.0;
+        cluster.within(ms(30_000), |c| c.map().globals.round.is_some());
+        let (round, before) = (cluster.map().globals.round, cluster.status().rounds);
+        cluster.run(ms(advances - 100));
+        assert_eq!(cluster.map().globals.round, round, "it was abandoned amid the search");
+        cluster.within(ms(6000), |c| c.map().globals.round != round);
+        assert_eq!(cluster.status().rounds - before, finished);
+    }
+}
+
 /// No walk can end, so the round is given up with its surveys missing. If those passed for complete,
 /// every segment would look dead, and the next round would take victims that it has no room to move.
 #[test]

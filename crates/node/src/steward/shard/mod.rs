@@ -142,7 +142,7 @@ impl ShardState {
     const FOR_LOOKUP: usize = std::mem::offset_of!(Self, index) + Index::FOR_SEARCH;
     const FOR_WRITE: usize = std::mem::offset_of!(Self, born);
 
-    fn new(id: ShardId, row: &Shard, released: bool) -> Self {
+    pub(super) fn new(id: ShardId, row: &Shard, released: bool) -> Self {
         Self {
             id,
             epoch: row.epoch,

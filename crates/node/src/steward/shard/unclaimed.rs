@@ -76,6 +76,8 @@ pub struct Unclaimed {
     reader: Option<LogReader>,
     updates: Vec<(SegmentId, Update)>,
     unreadable: Vec<SegmentId>,
+    /// The keys, batches and victims that it has got past.
+    pub steps: u64,
 }
 
 impl Unclaimed {
@@ -93,6 +95,7 @@ impl Unclaimed {
             reader: None,
             updates: Vec::new(),
             unreadable: Vec::new(),
+            steps: 0,
         })
     }
 
@@ -134,6 +137,7 @@ impl Unclaimed {
             }
             self.claimed.pop();
             self.reply = None;
+            self.steps += 1;
         }
         Some(())
     }
@@ -157,7 +161,9 @@ impl Unclaimed {
             let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
             let start = Address { segment, born, offset: 0 };
             let begin = || LogReader::new(&ctx.map, start, |server| ctx.pool.rank(server));
-            match self.reader.get_or_insert_with(begin).next(ctx)? {
+            let found = self.reader.get_or_insert_with(begin).next(ctx)?;
+            self.steps += 1;
+            match found {
                 Found::Batch(batch) => {
                     for entry in &batch.stored.entries {
                         if let Entry::Update(update) = *entry

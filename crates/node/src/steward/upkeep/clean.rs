@@ -65,10 +65,19 @@ pub struct Cleaning {
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
     unclaimed: Option<Box<Unclaimed>>,
+    /// The most steps that a search has taken in this round.
+    searched: u64,
     let_go: LetGo,
 }
 
 impl Cleaning {
+    fn begin(&mut self, round: MapVersion, unclaimed: Option<Unclaimed>) {
+        let before = Some(std::mem::take(self)).filter(|it| it.round == round);
+        let Self { searched, let_go, .. } = before.unwrap_or_default();
+        let unclaimed = unclaimed.map(Box::new);
+        *self = Self { round, unclaimed, searched, let_go, ..Self::default() };
+    }
+
     pub fn give_up(&mut self) {
         self.stage = Stage::GivenUp;
     }
@@ -238,10 +247,7 @@ impl Cleaner {
                 shard.begin_census();
             }
             if shard.cleaning.round != round || begins_again {
-                let unclaimed = Unclaimed::new(ctx, &shard.index).map(Box::new);
-                let before = std::mem::take(&mut shard.cleaning);
-                let let_go = if before.round == round { before.let_go } else { LetGo::default() };
-                shard.cleaning = Cleaning { round, unclaimed, let_go, ..Cleaning::default() };
+                shard.cleaning.begin(round, Unclaimed::new(ctx, &shard.index));
             }
             under_way += u64::from(shard.relocating);
             if shard.cleaning.relocates
@@ -337,9 +343,12 @@ impl Cleaner {
     /// Whether no victim is left that an awaited slot may point at. It asks for those to leave the round.
     fn has_spared_unclaimed(&mut self, ctx: &mut Context, shard: &mut ShardState) -> bool {
         let Some(unclaimed) = &mut shard.cleaning.unclaimed else { return true };
-        let Some(mut needed) = unclaimed.poll(ctx, shard.id, &mut shard.latest) else {
-            return false;
-        };
+        let needed = unclaimed.poll(ctx, shard.id, &mut shard.latest);
+        // The leader takes these for progress, so a search that keeps beginning again must not add to them.
+        let further = unclaimed.steps.saturating_sub(shard.cleaning.searched);
+        shard.cleaning.searched += further;
+        ctx.counters.search_steps += further;
+        let Some(mut needed) = needed else { return false };
         needed.retain(|&segment| is_victim(ctx, segment));
         self.damaged.extend(&needed);
         needed.is_empty()
@@ -480,7 +489,37 @@ fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::ids::ServerId;
+    use hotshard_format::slot::Slot;
+    use hotshard_map::{Change, Extent, Segment, Server};
+
     use super::*;
+    use crate::steward::shard::with_tables;
+
+    #[test]
+    fn a_search_counts_only_while_it_gets_further_than_before_in_its_round() {
+        let away = Extent { server: ServerId(1), offset: 0 };
+        let ctx = &mut with_tables([away]);
+        ctx.map.settings.segment_bytes = 1 << 20;
+        let (address, incarnation, region_bytes, draining, swept, berth) = Default::default();
+        let row = Server { address, incarnation, region_bytes, up: false, draining, swept, berth };
+        ctx.map.servers.insert(away.server, row);
+        let shard = &mut ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+        shard.index.settle(3, Slot::LOST);
+        // In each round it gets past the lost victims, and then waits for the first.
+        for (round, victims, steps) in [(1, 3, 2), (1, 3, 2), (1, 4, 3), (2, 4, 6)] {
+            for id in 0..victims {
+                let replicas = (id == 0).then_some(away).into_iter().collect();
+                let row = Segment { born: MapVersion(0), replicas, state: SegmentState::Victim };
+                ctx.map.change(Change::Segment(SegmentId(id), Some(row)));
+            }
+            shard.cleaning.begin(MapVersion(round), Unclaimed::new(ctx, &shard.index));
+            for _ in 0..2 {
+                assert!(!Cleaner::default().has_spared_unclaimed(ctx, shard));
+                assert_eq!(ctx.counters.search_steps, steps);
+            }
+        }
+    }
 
     #[test]
     fn a_large_index_is_not_counted_anew_while_puts_wait_for_victims() {

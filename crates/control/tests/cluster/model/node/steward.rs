@@ -24,6 +24,7 @@ struct Walk {
     /// The share of it that is left, and the records that it had to move at first.
     left: f64,
     found: usize,
+    searched: u32,
     shards: Vec<ShardId>,
     to_move: Vec<usize>,
     survey: Option<Survey>,
@@ -35,6 +36,8 @@ pub struct Steward {
     pub counters: Counters,
     pub is_stuck: bool,
     pub shortest_walk: Duration,
+    /// The steps of its search for an awaited slot's record in each round, and how many of them it can take.
+    pub search: (u32, u32),
     /// With the number of records in each.
     open: BTreeMap<(MapVersion, SegmentId), u32>,
     /// Those of them that hold missed changes, and how many changes were missed.
@@ -221,6 +224,14 @@ impl Steward {
             self.walk = (!shards.is_empty()).then(|| Walk::new(round, shards, map, world));
             return None;
         };
+        if walk.searched < self.search.0 {
+            if walk.searched < self.search.1 {
+                walk.searched += 1;
+                self.counters.search_steps += 1;
+            }
+            self.walk = Some(walk);
+            return None;
+        }
         self.relocate(&mut walk, map, world);
         if let Some(key) = walk.to_move.last().filter(|_| beat) {
             // The keys are in the order of their shards, and are moved from the last.
@@ -299,7 +310,8 @@ impl Walk {
             grown: 0,
             is_guess,
         };
-        Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey: Some(survey) }
+        let found = to_move.len();
+        Self { round, left: 1.0, found, searched: 0, shards, to_move, survey: Some(survey) }
     }
 
     /// The first call also gives the survey, with what is left in the victims.
