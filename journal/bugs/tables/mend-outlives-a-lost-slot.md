@@ -39,3 +39,5 @@ Former tables are judged as before, since damage to both of those is not promise
 A page with a slot that is damaged in both tables may be read once more for each mend that is sent there meanwhile. After a move or an eviction, a bucket with such a slot has no answer until the barrier or the sweep.
 
 An earlier steward's mend can still land if the heir has changed the slot and [the very same damage has come back](thawed-write-back-replaces-damage.md#what-it-costs-and-what-it-does-not-cover).
+
+An independent test found a second cost. With a cell of nearly every bucket wiped in both tables, intact keys got `TRYAGAIN` until 1.4 s after their steward's death, in 3 of 12 runs against none before.

@@ -24,3 +24,9 @@ They ruin zeros too, and a ruin has the version of the change that it has missed
 ## What it costs
 
 One more swap for a change that meets zeros or an older ruin. To any release, a ruin is only a cell that fails its check.
+
+## A fault of the fix
+
+An independent test found that a catch-up then took 1.8 to 15 s in 8 of 10 runs, against 0.7 s, if one hot key's cell was wiped. Once, seven writes ended as `UNKNOWN`.
+Each missed change raised the ruin to its own version, and only one swap succeeded in each round trip. Of those that wait to ruin one cell, only the newest is now sent.
+`the_changes_of_one_damaged_cell_do_not_each_ruin_it` in `recovery/advance.rs` counted 5,150 swaps for 100 changes, and now counts 101. The tester's script caught up in 0.5 to 0.7 s, in five of five runs.

@@ -1,6 +1,8 @@
 //! Raising slots of tables whose present content is not known. A slot only moves to a higher
 //! version, so changes may come in any order, any number of times, and among late swaps.
 
+use std::cmp;
+
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::layout::{Layout, padded};
 use hotshard_format::rules::{Rule, upheld};
@@ -8,6 +10,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::table::{CELL_BYTES, Cell};
 use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::context::purpose::Purpose;
@@ -45,6 +48,17 @@ impl Advancing {
         self.todo.len() > IN_FLIGHT
     }
 
+    /// Of the changes that are to ruin one cell, keeps the newest. Only one swap could succeed in each round trip.
+    fn drop_outdone_ruins(&mut self) {
+        let cell = |it: &Advance| (it.shard, it.server, it.position);
+        let mut newest = FxHashMap::default();
+        for advance in self.todo.iter().filter(|it| it.ruins) {
+            let kept = newest.entry(cell(advance)).or_insert(advance.new);
+            *kept = cmp::max_by_key(*kept, advance.new, |slot| slot.version());
+        }
+        self.todo.retain(|it| !it.ruins || !it.layout.shape().is_after(newest[&cell(it)], it.new));
+    }
+
     /// Sends what can be sent. A change for which `table` finds no table is dropped.
     pub fn poll(
         &mut self,
@@ -53,6 +67,7 @@ impl Advancing {
         purpose: impl Fn(Advance) -> Purpose,
     ) {
         self.damaged.drain(..).for_each(|shard| ctx.note_damaged_slots(shard, 1));
+        self.drop_outdone_ruins();
         self.todo.retain(|&advance| {
             if self.unanswered >= IN_FLIGHT {
                 return true;
@@ -161,6 +176,37 @@ mod tests {
             assert!(once != damage && twice != damage && twice != once);
             assert_eq!([255, 256].map(|version| raise(twice, version)), [twice; 2]);
         }
+    }
+
+    #[test]
+    fn the_changes_of_one_damaged_cell_do_not_each_ruin_it() {
+        const CHANGES: u64 = 100;
+        let table = Extent { server: ServerId(0), offset: 0 };
+        let ctx = &mut with_tables([table]);
+        ctx.pool.add_healthy(table.server);
+        let (mut slots, mut cell, mut swaps) = (Advancing::default(), Cell::default(), 0);
+        for version in 1..=CHANGES {
+            let new = Slot::in_batch(7, 0, 24, false).with_version(version);
+            slots.push(ShardId(0), table.server, 0, new);
+        }
+        while !slots.is_done() {
+            slots.poll(ctx, |_, _| Some(table), Purpose::CatchUp);
+            let (purposes, verbs) = ctx.pool.take_unsent(table.server);
+            let verbs = &mut &verbs[..];
+            for purpose in purposes {
+                let (Purpose::CatchUp(advance), Ok(Verb::Swap { expected, new, .. })) =
+                    (purpose, Verb::decode(verbs))
+                else {
+                    panic!("no swap was sent")
+                };
+                slots.swapped(advance, Some(&cell));
+                swaps += 1;
+                if cell == expected {
+                    cell.copy_from_slice(new);
+                }
+            }
+        }
+        assert_eq!((cell, swaps), (ruin(CHANGES), CHANGES + 1));
     }
 
     #[test]
