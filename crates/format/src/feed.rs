@@ -19,15 +19,15 @@ use crate::record::{Content, Kind};
 use crate::seen::Seen;
 use crate::time::{NotBehind, UnixMillis};
 use crate::write::{Error, Expiry, Outcome, Write};
-use crate::{LONGEST_FLOAT, MAX_ID, MIN_SEGMENT_BYTES};
+use crate::{LONGEST_FLOAT, MAX_ID, MAX_VALUE, MIN_SEGMENT_BYTES};
 
 /// The most notes that a group holds. With a value and an open batch they fit in a segment.
 pub const fn room_for_notes(segment_bytes: u32) -> usize {
     segment_bytes as usize / 2
 }
 
-/// A group has room for notes of this length in every cluster.
-pub const SURE_NOTE_BYTES: usize = room_for_notes(MIN_SEGMENT_BYTES);
+/// In every cluster, a group's first write has room for notes of this length, behind that of the fields that have expired.
+pub const SURE_NOTE_BYTES: usize = room_for_notes(MIN_SEGMENT_BYTES) - MAX_VALUE - MOST_FRAMING;
 
 /// The keys that a ledger follows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

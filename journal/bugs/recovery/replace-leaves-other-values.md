@@ -47,3 +47,5 @@ Any other `--replace --stale` scans the cluster first, and takes 5 s to refuse.
 
 It found the changed tests stricter, and each failed with its fix taken out. They accept any refusal, and none forces a `--replace` that succeeds.
 One of 64 runs with pauses failed, since its ledger left the cluster. The ledger of another run, with another cluster, left within 12 ms of it. So both got a signal from outside, probably the `SIGHUP` for an orphaned group with a stopped member.
+
+A later test found that the refusal of a backup also comes after a real loss, if one key has changed or a field has expired since the ledger stopped. Plain `--stale` then restores the lost keys, and the message now says so.

@@ -29,4 +29,11 @@ In `crates/cli/tests/operations/feed.rs`, `a_pipeline_whose_notes_outgrow_a_grou
 
 ## The cost
 
-The port does not know which keys are followed. So on any key it merges about 1 MiB of writes to fields in place of 1.25 MiB, and about 400 sums of floats.
+The port does not know which keys are followed. So on any key it merges about 0.5 MiB of writes to fields in place of 1.25 MiB, and about 200 sums of floats.
+
+## A fault of the fix
+
+An independent test found that a write with long notes got `TRYAGAIN` for as long as fields of its hash kept expiring, in 7 of 7 runs, and that other clients' spends waited behind it. Each step began with the note of an expiry, so the write was never the first to be noted.
+A step's first write now never waits. In return the port leaves room for the longest such note, so its lists hold about 1 MiB of notes and not 2.
+
+`fields_that_keep_expiring_do_not_starve_a_write_with_long_notes` shows it. Its first draft passed without the fix, since the write got through just before the last field went.

@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use hotshard_client::{
-    Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, Store, UnixMillis, Write, WriteId,
+    Expiry, ExpiryGuard, Field, Fields, FieldsBuf, Kind, Store, UnixMillis, Write, WriteId,
 };
 use hotshard_cluster::{Role, Signal};
 use redis::ConnectionLike;
@@ -297,4 +297,26 @@ fn a_list_that_is_too_long_for_the_feed_takes_no_other_write_with_it() {
         }
     }
     assert!(gaps_beside(&local, &spent) > 0);
+}
+
+/// Each step of the steward then begins with the note of an expiry.
+#[test]
+fn fields_that_keep_expiring_do_not_starve_a_write_with_long_notes() {
+    let (local, _) = with_long_name(400_000);
+    let store = local.embed();
+    let end = store.wall().0 + 30_000;
+    let names = Vec::from_iter((0..30_000).map(|nth: u64| nth.to_string()));
+    let fields = FieldsBuf::from_iter(names.iter().zip(0..).map(|(name, nth)| Field {
+        name: name.as_bytes(),
+        value: b"1",
+        expires: Some(UnixMillis(end - nth)),
+    }));
+    let set = || Write::SetFields { fields: fields.clone(), replace: true };
+    eventually("they are set", || store.write("k:h", set()).wait().is_ok());
+    let mut sums = redis::pipe();
+    for nth in 0..420 {
+        sums.atomic().cmd("HINCRBYFLOAT").arg("k:h").arg(format!("sum-{nth}")).arg("0.5");
+    }
+    eventually("the transaction applies", || sums.exec(&mut local.redis(0)).is_ok());
+    assert!(store.wall().0 < end - 10_000, "it waited until most had expired");
 }

@@ -172,7 +172,8 @@ impl Checks<'_> {
                 began.elapsed()
                     < if readiness == Readiness::CatchingUp { PATIENCE } else { STARTING },
                 "the cluster has later values for {} of the ledger's, and a restore goes back only across a loss; \
-                 to go back to this folder's values, restore it in a new cluster",
+                 leave out --replace to restore only the keys that were lost, or go back to this folder's values \
+                 in a new cluster",
                 plural(differing.len() as u64, "key")
             );
             thread::sleep(LOOK);

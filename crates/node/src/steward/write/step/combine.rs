@@ -225,7 +225,9 @@ impl WriteStep<'_> {
             && !share.is_spent()
             && !(self.ctx.turn.is_overrun() && self.queue.writes().len() < queued)
             && let Some(next) = self.queue.writes().front().filter(|it| &it.key[..] == key)
-            && !group.state.is_too_noted_for(self.ctx, &next.write)
+            // The first write must not wait, since each step can begin with the note of an expiry.
+            && !(self.queue.writes().len() < queued
+                && group.state.is_too_noted_for(self.ctx, &next.write))
         {
             let passage = match waits(&next.write) && !next.write.steps().iter().all(may_repeat) {
                 true => Passage::LacksRoom,
