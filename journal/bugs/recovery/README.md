@@ -48,3 +48,4 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short (open for a file that it cannot read). |
 | [hash-spends-fill-the-feed](hash-spends-fill-the-feed.md) | 2027-01-10 | The manual's size of a spend in the feed was wrong for hashes. |
 | [replace-leaves-a-key-deleted](replace-leaves-a-key-deleted.md) | 2027-01-10 | `restore --replace --stale` succeeded without a key that another's restore had deleted. |
+| [failure-after-a-move-gives-a-gap](failure-after-a-move-gives-a-gap.md) | 2027-01-10 | A node that failed just after a move gave every ledger a gap. |

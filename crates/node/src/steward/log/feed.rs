@@ -1,5 +1,6 @@
 //! Writes the steward's [feed](hotshard_format::feed), and has the map list the segments that it lies in.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::batch::{Entry, MOST_FRAMING};
@@ -35,6 +36,8 @@ pub struct Feeder {
     pages: u64,
     /// The batch and the version of the last page.
     last: Option<(BatchNumber, MapVersion)>,
+    /// The batch of each page that may not be committed, and how far the feed had come before that page.
+    latest: VecDeque<(BatchNumber, Progress)>,
     /// The groups' batches are all before this.
     noted: BatchNumber,
     /// What the feed last said to be committed, and when.
@@ -122,9 +125,16 @@ impl Feeder {
 }
 
 impl Log {
-    pub fn fed(&self) -> Progress {
+    fn fed(&self) -> Progress {
         let version = self.feeder.last.unwrap_or_default().1;
         Progress { pages: self.feeder.pages, version, committed: self.committed }
+    }
+
+    /// The committed pages, which have the notes of every committed change. A later page may never reach
+    /// the pool, so a ledger must not be told to wait for it.
+    pub fn surely_fed(&self) -> Progress {
+        let doubtful = self.feeder.latest.iter().find(|(batch, _)| *batch >= self.committed);
+        doubtful.map_or(self.fed(), |&(_, before)| Progress { committed: self.committed, ..before })
     }
 
     /// Logs the group of a change, which the caller then adds to this stream's open batch.
@@ -146,6 +156,8 @@ impl Log {
         };
         if feeder.last.replace((own, version)) != Some((own, version)) {
             add(Part::Page { before, version, time });
+            while feeder.latest.pop_front_if(|(batch, _)| *batch < self.committed).is_some() {}
+            feeder.latest.push_back((own, before));
             (feeder.pages, feeder.told) = (feeder.pages + 1, (self.committed, ctx.now));
         }
         add(Part::Group(of_record, group));

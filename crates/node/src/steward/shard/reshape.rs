@@ -101,7 +101,7 @@ impl Reshaper {
                     adopt,
                     sees_table,
                     start,
-                    fed: log.fed(),
+                    fed: log.surely_fed(),
                 });
             }
             !shard.stage.is_serving()
@@ -223,11 +223,35 @@ fn thaw(ctx: &mut Context, shard: &mut ShardState) {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::ids::ServerId;
+    use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
     use hotshard_map::{Applicant, Extent, Member, MemberState, Server};
 
     use super::*;
+    use crate::steward::log::streams::Stream;
     use crate::steward::with_tables;
+
+    #[test]
+    fn a_move_counts_no_page_that_may_never_reach_the_pool() {
+        let (id, mut ctx) = (ShardId(0), with_tables([Extent { server: ServerId(1), offset: 0 }]));
+        let mut log = Log::with_room();
+        // Batches 0, 2 and 4 are pages, each followed by a batch for the records of other shards.
+        for version in 1..=3 {
+            ctx.map.version = MapVersion(version);
+            log.feed(&ctx, Stream::New, vec![0]);
+            log.close(&ctx);
+        }
+        for (committed, pages) in [(0, 0), (1, 1), (2, 1), (3, 2), (4, 2), (5, 3), (6, 3)] {
+            log.committed = BatchNumber(committed);
+            let mut shard = ShardState::new(id, ctx.shard(id), true);
+            shard.stage.freeze(Placement { steward: Incarnation(9), owned: true }, ctx.now);
+            let mut shards = Shards::default();
+            shards.insert(shard);
+            let mut reshaper = Reshaper { reshaping: vec![id], ..Reshaper::default() };
+            reshaper.poll(&mut ctx, &mut shards, &log);
+            let Some(Proposal::EndEpoch { fed, .. }) = ctx.proposals.pop() else { panic!() };
+            assert_eq!((fed.pages, fed.version.0, fed.committed.0), (pages, pages, committed));
+        }
+    }
 
     #[test]
     fn a_rebuild_that_waits_for_a_draft_does_not_hold_up_a_drain() {
