@@ -49,6 +49,8 @@ struct Lead {
     /// When its first reading came, and when its last was asked for.
     first: Moment,
     last: Moment,
+    /// Its readings have shown all that it gained before this. A late one hides as much as it was late.
+    settled: Moment,
     /// It has begun anew after an absence, so only the other servers can show a freeze before `first`.
     is_back: bool,
 }
@@ -193,12 +195,17 @@ impl MissedTime {
             self.leads
                 .retain(|it, _| !matches!(it, Witness::Coordinator(other, _) if *other == id));
         }
-        let first = Lead { bearing: None, clock, first: now, last: asked, is_back: false };
+        let first =
+            Lead { bearing: None, clock, first: now, last: asked, settled: asked, is_back: false };
         let lead = self.leads.entry(witness).or_insert(first);
         let since = std::mem::replace(&mut lead.last, asked);
         let mut missed =
             lead.bearing.map_or(Duration::ZERO, |it| it.time_at(clock) - (now + self.total));
-        let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
+        let drift_since = |from: Moment| FREEZE + (plus_drift(now - from) - (now - from));
+        let (is_drift, is_frozen) =
+            (missed < drift_since(since), missed >= drift_since(lead.settled));
+        // Drift takes four times as long to gain what this reading may hide.
+        lead.settled = lead.settled.max(asked.before(4 * (now - asked)));
         // Two servers that were heard while it was away have shown every freeze, or will at their next reading.
         let is_covered =
             since + 2 * WATCH < self.shown_by_two && now < self.shown_by_two + 2 * WATCH;
@@ -224,7 +231,7 @@ impl MissedTime {
         }
         // What drift explains may be a freeze all the same, so only the wall clock is spared.
         self.freezes.push_back((Moment::NEVER, missed));
-        Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
+        Some(Stop { missed, frozen: if is_frozen { missed } else { Duration::ZERO }, since })
     }
 
     fn note_shown_by_pool(&mut self, witness: Witness, asked: Moment) {
@@ -407,6 +414,20 @@ mod tests {
         assert_eq!(missed.frozen_since(at(15_100)), stop.missed, "writes must allow for one");
         let stop = missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]).unwrap();
         assert_eq!(stop.frozen, Duration::from_secs(1));
+    }
+
+    /// The witness's clock gains a fifth. Its replies are held until 2000, and so show no gain.
+    #[test]
+    fn nor_is_what_it_gains_while_its_replies_are_late() {
+        let mut missed = MissedTime::default();
+        missed.heard(SECOND, at(120), [at(100), at(100)]);
+        for asked in (200..=1600).step_by(100) {
+            assert!(missed.heard(SECOND, at(asked * 6 / 5), [at(asked), at(2000)]).is_none());
+        }
+        let stop = missed.heard(SECOND, at(2520), [at(2100), at(2100)]).unwrap();
+        assert_eq!((stop.missed, stop.frozen), (Duration::from_millis(400), Duration::ZERO));
+        let stop = missed.heard(SECOND, at(2820), [at(2200), at(2200)]).unwrap();
+        assert_eq!(stop.frozen, Duration::from_millis(200), "a prompt reply ends the doubt");
     }
 
     #[test]

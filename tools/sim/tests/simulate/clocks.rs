@@ -111,3 +111,16 @@ pub fn ahead_with_no_room(seed: u64) -> Plan {
 fn a_wrong_time_that_has_passed_for_all_ends_with_its_correction() {
     assert_reaches(&["expiries with no delete"], 6, ahead_with_no_room);
 }
+
+/// Boot clocks drift, and what they gain behind late replies must not pass for a freeze of a right wall clock.
+#[test]
+fn late_replies_let_no_key_expire_early_while_the_coordinators_are_ahead() {
+    let others = Hosts::COORDINATORS.and(Hosts::SERVERS);
+    let hold = (0, Who::Subject, Fault::Hold { others, way: Way::In, span: 2 * SECOND });
+    let acts = [step(Hosts::COORDINATORS, HOUR), vec![hold]].concat();
+    assert_reaches(&["expirations"], 24, |seed| {
+        let mut plan = expiring_keys(seed, &acts);
+        (plan.setup.drift, plan.setup.shards, plan.load.span) = (true, 6, 5 * SECOND);
+        plan
+    });
+}
