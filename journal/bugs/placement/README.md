@@ -15,3 +15,4 @@ These bugs are about which node holds which shard, and which nodes stay when lin
 | [slow-only-towards-nodes](slow-only-towards-nodes.md) | 2027-01-10 | A node that was slow only towards other nodes kept its shards. |
 | [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts could settle late, or evict a node as they healed. |
 | [group-changes-long-after-cuts](group-changes-long-after-cuts.md) | 2027-01-10 | Open: under a tangle of cuts, the group changes again long after the 2 s. |
+| [left-out-node-keeps-refused-shards](left-out-node-keeps-refused-shards.md) | 2027-01-10 | Open: a node that is left out keeps the shards that await `accept-loss`. |

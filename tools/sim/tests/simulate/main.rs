@@ -23,4 +23,5 @@ mod slow;
 mod space;
 mod tables;
 mod untidy;
+mod upgrades;
 mod watermarks;
