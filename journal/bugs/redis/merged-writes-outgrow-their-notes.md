@@ -29,7 +29,8 @@ In `crates/cli/tests/operations/feed.rs`, `a_pipeline_whose_notes_outgrow_a_grou
 
 ## The cost
 
-The port does not know which keys are followed. So on any key it merges about 0.5 MiB of writes to fields in place of 1.25 MiB, and about 200 sums of floats.
+The port does not know which keys are followed. So on any key it merges 340 to 500 KB of writes to fields in place of 1.25 MiB, and about 200 sums of floats.
+An independent test measured what that costs. With memory servers 2 ms away, 55 to 84 of a pipeline's 300 `HSET`s of 200 KB to one key got `TRYAGAIN`, in 10 of 10 runs. With no delay, or before the fix, none did. Limiting only the lists of followed keys would narrow that.
 
 ## A fault of the fix
 
