@@ -55,3 +55,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [checking-the-changed-tests](checking-the-changed-tests.md) | 2027-01-09 | An independent reading of the changes to tests since 0.4.0, with those that became weaker. |
 | [checking-the-changed-tests-again](checking-the-changed-tests-again.md) | 2027-01-10 | The same for the next fixes, with the new tests that may fail on a slow host. |
 | [checking-the-last-changed-tests](checking-the-last-changed-tests.md) | 2027-01-10 | The same for the last fixes. |
+| [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The main job beside its limit: the phases, the shares of time, and why the slowest were slowest. |
