@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-The product's last change is c6bb9ea7. Some checks ran on 16420eda, which differs only by the coordinators' [undone fix for stand-ins](../bugs/coordinators/late-server-was-not-compared.md).
+This is the check of c6bb9ea7, and [its last section](#after-the-later-fixes) that of the fixes after it. Some checks ran on 16420eda, which differs only by the coordinators' [undone fix for stand-ins](../bugs/coordinators/late-server-was-not-compared.md).
 The checks shared 32 virtual CPUs with one another, each on cores of its own. Every independent test of this release's last fixes [still found bugs](../../README.md#known-issues), apart from the record below.
 
 | Check | Commit | Result |
@@ -60,3 +60,15 @@ A cell has every run in order. Times are in milliseconds, and "waited" is the se
 
 The runs on a quiet host show no cost. But **one run of c6bb9ea7 was overloaded throughout**, with 99% of its auctions over 10 ms, although it hardly waited for the host. We do not know why.
 The old commit's runs before and after it had p99s of 725 and 285 ms. We repeated the comparison because of that run, and it did not come again.
+
+## After the later fixes
+
+CI then failed on two tests. [One was wrong](../bugs/lookups/tests-damaged-an-unread-replica.md), and the other [probably showed a race in `restore`](../bugs/recovery/replace-leaves-other-values.md). More fixes followed, and the product's last change is e47f21a0.
+Their cost in speed was not measured, and `soak` and the other long scenarios were not run again.
+
+| Check | Commit | Result |
+|---|---|---|
+| 8,300 simulator seeds over ten sets of flags | 545ead58 | Five failed, as they did before these fixes. One expired a key early, which e47f21a0 mends, and four waited after a loss in an upgrade, which is a known issue. |
+| 2,000 other seeds over five sets of flags | e47f21a0 | One failed, with the known late regrouping under cuts. |
+| An independent record of requests and of two ledgers' feeds, through the Redis port | e47f21a0 | No answer was wrong, and no feed had a gap, in 10 runs with 4.3M operations and 140 episodes of faults. It had no loss of two servers and no restore. The checker caught all 16 planted errors. |
+| The 224 scripts of old bugs, on 4 cores each | e47f21a0 | 218 held. The same three known issues showed, and the same three could not be set up. |
