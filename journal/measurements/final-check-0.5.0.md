@@ -70,5 +70,5 @@ Their cost in speed was not measured, and `soak` and the other long scenarios we
 |---|---|---|
 | 8,300 simulator seeds over ten sets of flags | 545ead58 | Five failed, as they did before these fixes. One expired a key early, which e47f21a0 mends, and four waited after a loss in an upgrade, which is a known issue. |
 | 2,000 other seeds over five sets of flags | e47f21a0 | One failed, with the known late regrouping under cuts. |
-| An independent record of requests and of two ledgers' feeds, through the Redis port | e47f21a0 | No answer was wrong, and no feed had a gap, in 10 runs with 4.3M operations and 140 episodes of faults. It had no loss of two servers and no restore. The checker caught all 16 planted errors. |
+| An independent record of requests and of two ledgers' feeds | e47f21a0 | No answer was wrong, and no feed had a gap, in 10 runs with 4.3M operations and 140 episodes of faults. It had no loss of two servers and no restore. The checker caught all 16 planted errors. |
 | The 224 scripts of old bugs, on 4 cores each | e47f21a0 | 218 held. The same three known issues showed, and the same three could not be set up. |
