@@ -1,5 +1,6 @@
 //! Whether the pool could do without one of its servers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
@@ -22,6 +23,25 @@ fn limit_without(lost: &[ServerId], state: &State) -> f64 {
     let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
     let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
     for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
+}
+
+/// The share of the pool that one failure may take: the largest rack's if the data fits without any one rack,
+/// and else the largest server's. With two servers a loss stops puts whatever is free.
+pub(super) fn share_at_risk(view: View) -> f64 {
+    let servers = Vec::from_iter(view.map.servers.iter().filter(|(_, row)| usable(row)));
+    let bytes = |ids: &[ServerId]| ids.iter().map(|id| view.map.servers[id].region_bytes).sum();
+    let mut racks: BTreeMap<_, Vec<ServerId>> = BTreeMap::new();
+    servers.iter().for_each(|(id, row)| racks.entry(row.berth.rack).or_default().push(**id));
+    let has_racks = !racks.contains_key(&None) && !view.state.racks_are_waived;
+    let rack = racks.values().max_by_key(|ids| -> u64 { bytes(ids) }).filter(|ids| {
+        has_racks
+            && ids.len() + 2 <= servers.len()
+            && view.stock.room_without(ids, &view.state) >= 0
+    });
+    let server =
+        servers.iter().map(|(_, row)| row.region_bytes).max().filter(|_| servers.len() > 2);
+    let all: u64 = servers.iter().map(|(_, row)| row.region_bytes).sum();
+    rack.map(|ids| bytes(ids)).max(server).map_or(0.0, |lost: u64| lost as f64 / all as f64)
 }
 
 impl Stock {

@@ -73,8 +73,9 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    /// `spare` is the segments above the reserve that the live data does not need.
-    pub fn new(supply: Supply, spare: u64, demand: &Demand, repair: bool) -> Self {
+    /// `spare` is the segments above the reserve that the live data does not need. A failure may take the
+    /// share `at_risk` of the pool.
+    pub fn new(supply: Supply, spare: u64, at_risk: f64, demand: &Demand, repair: bool) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
@@ -83,7 +84,10 @@ impl Marks {
         // A lost server takes up to a third of what is free, the reserve included. In a small pool
         // that would stop puts, so its lead is as long as the reserve if the garbage allows.
         let least = reserve.min(spare as f64 * CUSHION_SHARE).clamp(least, most);
+        let cushion = (capacity * at_risk).min(spare as f64 / 2.0);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
+        // Repair uses the cushion up, and it is won back afterwards.
+        let lead = if repair { lead } else { lead.max(cushion) };
         // A round gives back more than it takes, so any victim may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };

@@ -168,7 +168,7 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
         let (supply, globals) = (view.state.supply(), view.map.globals);
-        let marks = Marks::new(supply, self.spare(supply, view), &self.demand, true);
+        let marks = Marks::new(supply, self.spare(supply, view), 0.0, &self.demand, true);
         let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
         let owed = self.owed(view);
         // Without garbage to make up for it, what twins take would stop puts for good.
@@ -349,8 +349,13 @@ impl Cleaner {
         let is_waiting = repair::is_waiting(view, servers);
         let must_empty = self.clearer.waits || self.balance.is_wanted() || !uncopied.is_empty();
         let left = Supply { soon_free: supply.soon_free.saturating_sub(unopened(view)), ..supply };
-        let mut marks =
-            Marks::new(left, self.spare(supply, view), &self.demand, is_waiting || must_empty);
+        let mut marks = Marks::new(
+            left,
+            self.spare(supply, view),
+            loss::share_at_risk(view),
+            &self.demand,
+            is_waiting || must_empty,
+        );
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         self.unafforded.take_if(|(since, _)| view.awake - *since > STALE);
         let for_tables = self.unafforded.map(|(_, needs)| (supply.reserve + needs + 1) as f64);
