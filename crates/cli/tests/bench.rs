@@ -180,6 +180,25 @@ fn a_kill_loses_one_generator_and_no_answer() {
 }
 
 #[test]
+#[ignore = "needs root, and valkey-server on PATH"]
+fn an_emulated_network_delays_and_loses_the_packets_of_every_store() {
+    in_turn(|dir| {
+        for via in ["library", "redis", "valkey"] {
+            let network = "--network cloud --round-trip-ms 4 --loss-percent 1";
+            let line = format!("steady --via {via} {network} --rate 5k --ageing 0 {LIGHT}");
+            let report = right_report(dir, &line);
+            let (load, ping) = (&report["network_in_load"], &report["network"]["ping"]);
+            let lost_share = load["lost"].as_f64().unwrap() / load["carried"].as_f64().unwrap();
+            assert!((0.005..0.02).contains(&lost_share), "{load}");
+            for median in [&ping["p50_ms"], &report["p50_ms"]] {
+                assert!(median.as_f64().unwrap() > 3.4, "{via}: {median}");
+            }
+            assert_eq!(load["reactions"].is_null(), via == "valkey");
+        }
+    });
+}
+
+#[test]
 #[ignore = "needs valkey-server on PATH"]
 fn valkey_takes_the_same_load() {
     in_turn(|dir| {

@@ -16,7 +16,7 @@ use crate::manifest::{Manifest, Process, Role};
 use crate::ports::{self, PortRange};
 use crate::probe::http_get;
 use crate::spawner::{self, Spawner};
-use crate::spec::{SPARE, Spec};
+use crate::spec::{SPARE, Setup, Spec};
 
 const AWAITS_RESTORE: &str = "keys wait for `hotshard restore`";
 const POLL: Duration = Duration::from_millis(25);
@@ -175,9 +175,9 @@ impl Cluster {
         &self.manifest.processes[self.position(role, index)]
     }
 
-    /// The CPUs that a process may run on. Empty means any.
-    pub fn cpus(&self, role: Role, index: usize) -> Vec<usize> {
-        self.layout.setup(role, index).cpus
+    /// Where a process runs.
+    pub fn setup(&self, role: Role, index: usize) -> Setup {
+        self.layout.setup(role, index)
     }
 
     fn position(&self, role: Role, index: usize) -> usize {

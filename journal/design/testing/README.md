@@ -20,3 +20,4 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [cores-that-wake-late](cores-that-wake-late.md) | 2027-01-09 | Why timed scenarios failed on a busy host, and why their cores are kept awake. |
 | [tests-on-saturated-cores](tests-on-saturated-cores.md) | 2027-01-09 | Tests of the port and of signals that failed on saturated cores, with the counts before and after. |
 | [narrower-excuses](narrower-excuses.md) | 2027-01-10 | Evictions are excused by time, and the simulator's errors by shard. |
+| [emulated-network](emulated-network.md) | 2027-01-10 | How the benchmark and the fault runner get a real network's delays, losses and queues on one machine. |

@@ -1,5 +1,6 @@
 //! Turns the command line into what each generator needs.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -145,11 +146,12 @@ impl Access {
         dataset: &Dataset,
         limits: &Limits,
         addresses: &[String],
+        password_file: Option<&PathBuf>,
     ) -> Result<Vec<Route>> {
         let endpoints = |addresses, slots| {
             let gather = self.gather(limits);
             let hash_fields = dataset.workload.data.hash_fields;
-            let password_file = self.password_file.clone();
+            let password_file = password_file.cloned();
             Route::Resp(Endpoints { addresses, slots, password_file, gather, hash_fields })
         };
         let count = dataset.generators as usize;
@@ -159,7 +161,7 @@ impl Access {
                 even_shares(addresses, count).map(|share| endpoints(share, None)).collect()
             }
             Via::Valkey => {
-                let password = Endpoints::password(self.password_file.as_ref())?;
+                let password = Endpoints::password(password_file)?;
                 let (primaries, slots) = valkey::slot_map(&addresses[0], password.as_deref())?;
                 vec![endpoints(primaries, Some(slots)); count]
             }

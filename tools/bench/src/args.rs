@@ -7,6 +7,7 @@ use std::time::Duration;
 use clap::{Subcommand, ValueEnum, value_parser};
 use hotshard_client::{Route, Tuning};
 
+use crate::rig::NetworkArgs;
 use crate::target::Caller;
 use crate::{hosts, operations, plot, units};
 
@@ -74,6 +75,8 @@ pub struct Bench {
     pub access: Access,
     #[command(flatten, next_help_heading = "Processes that the benchmark starts")]
     pub shape: Shape,
+    #[command(flatten, next_help_heading = "Emulated network")]
+    pub network: NetworkArgs,
 }
 
 /// The traffic.

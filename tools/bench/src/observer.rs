@@ -25,6 +25,7 @@ pub struct Repairing {
     pub short: u64,
 }
 
+#[derive(Clone)]
 pub struct Observer(Client);
 
 impl Observer {

@@ -41,6 +41,11 @@ pub fn bytes(text: &str) -> Result<u64, String> {
     text.parse::<bytesize::ByteSize>().map(|size| size.as_u64())
 }
 
+pub fn percent(text: &str) -> Result<f64, String> {
+    let percent = text.parse().ok().filter(|percent| (0.0..=50.0).contains(percent));
+    percent.ok_or("expected a percentage from 0 to 50, such as 0.5".to_owned())
+}
+
 pub fn millis(text: &str) -> Result<Duration, String> {
     let span = text.parse().ok().and_then(|ms: f64| Duration::try_from_secs_f64(ms / 1e3).ok());
     span.filter(|span| span.as_secs() < 3600).ok_or("expected milliseconds, such as 2.5".to_owned())

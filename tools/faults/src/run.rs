@@ -133,7 +133,7 @@ impl Run {
         folder: &Path,
         watch: Option<Watch>,
     ) -> Result<Log> {
-        let stage = Stage::start(program, folder, &scenario.cluster)?;
+        let stage = Stage::start(program, folder, scenario)?;
         let manifest = stage.cluster.manifest();
         let nodes = manifest.processes.iter().filter_map(|process| process.redis).collect();
         let password = manifest.password_file.as_deref().map(read_password).transpose()?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use anyhow::{Context, Result, ensure};
 use hotshard_cluster::Role;
@@ -127,6 +127,15 @@ pub enum Step {
         on: Targets,
         ms: u64,
     },
+    /// Limits these processes' links to a rate, each way. They drop a packet that would wait longer
+    /// than `queue_ms`. Their clients are still owed service.
+    Throttle {
+        on: Targets,
+        mbit: NonZeroU32,
+        queue_ms: u64,
+    },
+    /// Makes the network between all processes a real one. Their clients are still owed service.
+    Noise(Noise),
     /// Has these processes share so few cores. Their clients are still owed service.
     Crowd {
         on: Targets,
@@ -172,6 +181,28 @@ pub enum Step {
     },
 }
 
+impl Step {
+    fn shapes_links(&self) -> bool {
+        match self {
+            Self::Repeat { steps, .. } => steps.iter().any(Self::shapes_links),
+            Self::Draw { from, .. } => from.iter().flatten().any(Self::shapes_links),
+            _ => matches!(self, Self::Slow { .. } | Self::Throttle { .. } | Self::Noise(_)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Noise {
+    /// The median, and the 99th percentile.
+    pub round_trip_ms: u64,
+    pub p99_ms: u64,
+    /// Of the packets, each way.
+    pub loss_percent: f64,
+    /// Of each process's time, 5 to 30 ms at once. Each pause ends with SIGCONT, which also ends a `Pause`.
+    pub pause_percent: f64,
+}
+
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limit {
@@ -190,6 +221,11 @@ impl Limit {
 }
 
 impl Scenario {
+    /// Whether a step gives links a delay or a rate, which the kernel's bridge cannot.
+    pub fn shapes_links(&self) -> bool {
+        self.steps.iter().any(Step::shapes_links)
+    }
+
     pub fn built_in() -> Result<Vec<Self>> {
         let read = |file: &include_dir::File| {
             let name = file.path().with_extension("").display().to_string();

@@ -75,6 +75,16 @@ impl Script {
                 let what = format!("slowed {} by {ms} ms", names(&ids));
                 self.fault(what, &ids, false, |stage| stage.slow(&ids, Duration::from_millis(*ms)))
             }
+            Step::Throttle { on, mbit, queue_ms } => {
+                let ids = self.stage.pick(on, &[], &mut self.rng)?;
+                self.note(format!("throttled {} to {mbit} Mbit/s", names(&ids)));
+                let (rate, queue) = (f64::from(mbit.get()) * 1e6, Duration::from_millis(*queue_ms));
+                self.stage.throttle(&ids, rate, queue)
+            }
+            Step::Noise(noise) => {
+                self.note("made the network noisy".to_owned());
+                self.stage.make_noise(noise)
+            }
             Step::Crowd { on, cores } => {
                 let ids = self.stage.pick(on, &[], &mut self.rng)?;
                 self.note(format!("crowded {} on {cores} cores", names(&ids)));
@@ -203,6 +213,10 @@ impl Script {
 
     fn mend(&mut self) -> Result<()> {
         self.note("mended".to_owned());
+        if let Some((lost, dropped)) = self.stage.take_losses() {
+            self.figures.raise("packets_lost", lost as f64);
+            self.figures.raise("packets_dropped", dropped as f64);
+        }
         for (id, mut recorder, mix) in std::mem::take(&mut self.ambushes) {
             let mut resumed = Ok(());
             recorder.send_then(&mix.busiest_keys(), || resumed = self.stage.resume(id));

@@ -113,7 +113,9 @@ impl GeneratorArgs {
 
     fn join(&self, dataset: &Dataset) -> Result<Generator> {
         let Self { access, index, .. } = self;
-        let mut routes = access.routes(dataset, &Limits::STANDARD, &access.addresses)?;
+        let password_file = access.password_file.as_ref();
+        let mut routes =
+            access.routes(dataset, &Limits::STANDARD, &access.addresses, password_file)?;
         let mut route = routes.swap_remove(*index as usize);
         if let Route::Library(node) = &mut route {
             node.advertise.clone_from(&self.advertise);

@@ -83,7 +83,16 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
         let (cpu, observed) =
             (BTreeMap::new(), observed.into_iter().find(|it| it.status.is_some()));
         let Observed { status, repair } = observed.unwrap_or_default();
-        let raw = Raw { plan, parts, generator_kind, cpu, status, repair, running_share: 1.0 };
+        let raw = Raw {
+            plan,
+            parts,
+            generator_kind,
+            cpu,
+            status,
+            repair,
+            running_share: 1.0,
+            network: None,
+        };
         runs.push(Run::new(&raw, &dataset, rules, Purpose::Full));
     }
     let stages = stages(&files);

@@ -2,6 +2,7 @@
 
 mod costs;
 mod incidents;
+mod network;
 mod run;
 mod text;
 mod timeline;
@@ -17,6 +18,7 @@ use crate::generator::{Dataset, Part, Plan};
 use crate::limits::CORES_PER_BIDDER;
 use crate::observer::Repairing;
 use crate::traffic::Workload;
+pub use network::{NetworkFigures, Reactions};
 pub use run::{Purpose, Run};
 pub use timeline::Point;
 
@@ -38,6 +40,7 @@ pub struct Raw {
     pub repair: Vec<Repairing>,
     /// The share of the time for which a slowed node was let run.
     pub running_share: f64,
+    pub network: Option<NetworkFigures>,
 }
 
 /// How runs are judged.
@@ -54,6 +57,10 @@ pub struct Conditions {
     /// The store and the way to it, in words.
     pub target: String,
     pub hardware: Vec<String>,
+    /// The emulated network, in words.
+    pub emulated_network: Option<String>,
+    /// What that did while the keys were loaded.
+    pub network_in_load: Option<NetworkFigures>,
     /// The CPUs that all processes were confined to.
     pub cores: Option<usize>,
     /// Whether each process had CPUs of its own.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::costs::{Cpu, Nodes, Pool};
 use super::incidents::Incidents;
 use super::timeline::{Point, Timeline, seconds};
-use super::{Raw, Rules, ratio, share};
+use super::{NetworkFigures, Raw, Rules, ratio, share};
 use crate::check::{Wrongs, check_order, check_totals};
 use crate::generator::{Dataset, TICKS_PER_SECOND, Tick};
 use crate::limits::Limits;
@@ -73,6 +73,7 @@ pub struct Run {
     pub cpu: Cpu,
     pub nodes: Option<Nodes>,
     pub pool: Option<Pool>,
+    pub network: Option<NetworkFigures>,
     pub timeline: Vec<Point>,
 }
 
@@ -155,6 +156,7 @@ impl Run {
             cpu: Cpu::new(raw, dataset, &all),
             nodes: Nodes::new(raw, &timeline, &all),
             pool: Pool::new(raw, dataset),
+            network: raw.network.clone(),
             timeline: timeline.points(),
         };
         run.failures = run.failures(&judged, rules);

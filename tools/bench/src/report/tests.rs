@@ -36,6 +36,7 @@ fn run_with(
         status: None,
         repair: [(100, 5), (200, 0)].map(|(tick, short)| Repairing { tick, short }).into(),
         running_share: 1.0,
+        network: None,
     };
     Run::new(&raw, &dataset, Rules::default(), purpose)
 }

@@ -54,6 +54,15 @@ impl Run {
         }
     }
 
+    /// A second line, for a run on an emulated network.
+    fn on_network(&self) -> Option<String> {
+        let (network, auctions, updates) =
+            (self.network.as_ref()?, self.failed_auctions, self.failed_updates);
+        let hedges = self.nodes.as_ref().map(|nodes| format!("{} hedges, ", nodes.counters.hedges));
+        let hedges = hedges.unwrap_or_default();
+        Some(format!("\n  failed {auctions} auctions, {updates} updates | {hedges}{network}"))
+    }
+
     /// The run in one line. Its nanoseconds of CPU time and its frames are for each lookup.
     pub fn summary(&self) -> String {
         let frames = self.nodes.as_ref().map(|nodes| {
@@ -62,7 +71,7 @@ impl Run {
         });
         format!(
             "{}{}/s {} s: done {:.1}% on time {:.2}% | p50 {:.2} p99 {:.2} p99.9 {:.1} shift {:.2} \
-             update {:.1} ms | {:.1} cores ({}) | {} ns, generator {}{} | {}{}",
+             update {:.1} ms | {:.1} cores ({}) | {} ns, generator {}{} | {}{}{}",
             if self.purpose == Purpose::Probe { "probe " } else { "" },
             Count(self.rate),
             self.seconds,
@@ -80,6 +89,7 @@ impl Run {
             frames.unwrap_or_default(),
             self.outcome(),
             if self.wrong_answers > 0 { ", WRONG ANSWERS" } else { "" },
+            self.on_network().unwrap_or_default(),
         )
     }
 
@@ -194,6 +204,8 @@ impl Display for Report {
             writeln!(f, "traffic    {untidy}")?;
         }
         conditions.hardware.iter().try_for_each(|line| writeln!(f, "hardware   {line}"))?;
+        conditions.emulated_network.iter().try_for_each(|it| writeln!(f, "network    {it}"))?;
+        conditions.network_in_load.iter().try_for_each(|it| writeln!(f, "load       {it}"))?;
         self.runs.iter().try_for_each(|run| writeln!(f, "{}", run.summary()))?;
         writeln!(f, "\nAt {}/s:", Count(self.headline.rate))?;
         self.headline.latency(f)?;

@@ -28,6 +28,10 @@ impl Children {
         machine::pin(&own)?;
         child.with_context(|| format!("start {}", line[0]))
     }
+
+    pub fn pids(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(Child::id)
+    }
 }
 
 impl Drop for Children {

@@ -12,6 +12,7 @@ use hotshard_format::table::KEYS_PER_BUCKET;
 use serde_json::json;
 
 use super::cores::{Cores, Load};
+use super::network::{Hosts, Tier};
 use super::sizes;
 use crate::args::{Bench, Shape};
 use crate::generator::Dataset;
@@ -129,6 +130,23 @@ pub fn spec(
         }));
     }
     Ok(spec)
+}
+
+/// Gives each process of a cluster its host.
+pub fn place(spec: &mut Spec, hosts: &mut Hosts) -> Result<()> {
+    let tiers = [
+        (Role::Node, Tier::Bidder),
+        (Role::MemoryServer, Tier::Server),
+        (Role::Coordinator, Tier::Control),
+        (Role::Ledger, Tier::Control),
+    ];
+    for (role, tier) in tiers {
+        for index in 0..spec.count(role) {
+            let (host, setup) = (hosts.add(tier)?, spec.setup(role, index));
+            (setup.host, setup.prefix) = (host.address, host.prefix);
+        }
+    }
+    Ok(())
 }
 
 fn check_memory(spec: &Spec, dataset: &Dataset, fitted_pool: u64) -> Result<()> {

@@ -25,7 +25,10 @@ impl Rig {
     }
 
     pub fn load(&mut self) -> Result<()> {
-        self.crew.ask(|_| Order::Load).map(drop)
+        let watch = self.hosts.watch(self.observer.clone())?;
+        self.crew.ask(|_| Order::Load)?;
+        self.conditions.network_in_load = self.hosts.figures(watch)?;
+        Ok(())
     }
 
     /// Returns the share of the features that it overwrote.
@@ -52,6 +55,7 @@ impl Rig {
         };
         self.crew.order(|_| Order::Run(plan.clone(), live))?;
         wait(self, Some(plan.measured.start))?;
+        let watch = self.hosts.watch(self.observer.clone())?;
         let (cpu_before, status_before) = (self.cpu_seconds(), self.status());
         let mut running_share = 1.0;
         match plan.incident {
@@ -66,12 +70,17 @@ impl Rig {
         wait(self, Some(plan.measured.end))?;
         let (seconds, status_after) =
             (machine::since(self.cpu_seconds(), &cpu_before), self.status());
+        let network = self.hosts.figures(watch)?;
         wait(self, None)?;
 
-        let mut cpu = BTreeMap::new();
+        let mut cpu = BTreeMap::<_, f64>::new();
         seconds
             .iter()
             .for_each(|((kind, _), it)| *cpu.entry((*kind).to_owned()).or_default() += it);
+        if let Some(carrying) = network.as_ref().map(|it| it.traffic.cpu_seconds) {
+            cpu.entry("driver".to_owned()).and_modify(|it| *it = (*it - carrying).max(0.0));
+            cpu.insert("network".to_owned(), carrying);
+        }
         let mut parts = self.audited(replies)?;
         // The slowed node's generator was slowed with it, unless that node is a steward.
         let slowed = matches!(plan.incident, Some(Incident::Slow { .. })) && !self.has_stewards();
@@ -86,6 +95,7 @@ impl Rig {
             status: status_before.zip(status_after).map(Into::into),
             repair,
             running_share,
+            network,
         })
     }
 

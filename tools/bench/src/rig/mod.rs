@@ -6,6 +6,7 @@ mod cores;
 mod crew;
 mod hotshard;
 mod measure;
+mod network;
 pub mod sizes;
 pub mod valkey;
 
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use hotshard_client::Secret;
 use hotshard_cluster::{Cluster, Role};
 use serde_json::json;
 use tempfile::TempDir;
@@ -31,6 +33,8 @@ use crate::worker::Order;
 use children::Children;
 use cores::{Cores, Load};
 use crew::{Crew, Muster};
+pub use network::NetworkArgs;
+use network::{Hosts, Tier};
 use valkey::Valkey;
 
 /// The memory servers of full shape.
@@ -45,7 +49,8 @@ pub struct Rig {
     store: Servers,
     observer: Option<Observer>,
     embedded: bool,
-    _generators: Children,
+    generators: Children,
+    hosts: Hosts,
     _ledger: SharedFile,
     logs: Logs,
 }
@@ -54,6 +59,13 @@ enum Servers {
     Hotshard(Box<Cluster>),
     Valkey(Valkey),
     Given,
+}
+
+/// What a store's processes are started on.
+pub struct Site<'a> {
+    dir: &'a Path,
+    cores: &'a mut Cores,
+    hosts: &'a mut Hosts,
 }
 
 /// The folder for logs. A temporary one is removed, unless something went wrong.
@@ -89,8 +101,10 @@ impl Rig {
         let dataset = args.load.dataset(seed, generators)?;
         args.access.check(&dataset.workload)?;
         let (logs, muster) = (Logs::new(args.dir.as_deref())?, Muster::new()?);
-        let mut cores =
-            Cores::new(args.shape.cores, cores_wanted(args, &dataset), args.shape.group_cores)?;
+        let available = args.shape.cores.map_or(machine::cpus()?.len(), |cores| cores as usize);
+        let wanted = cores_wanted(args, &dataset) + args.network.threads(available);
+        let mut cores = Cores::new(args.shape.cores, wanted, args.shape.group_cores)?;
+        let mut hosts = Hosts::new(&args.network, &mut cores)?;
         let limits = Limits::on_one_machine(generators, cores.all().len() as u32);
         let mut conditions = conditions(args, &dataset, &cores, &limits)?;
 
@@ -102,12 +116,17 @@ impl Rig {
         let first = if cores.pinned { apart } else { 0 };
         let own = Vec::from_iter((0..first).map(|_| cores.take(each, Load::Usual)));
         let worker = in_cluster.then(|| muster.command()).transpose()?;
-        let store =
-            Servers::start(args, &dataset, &logs.path, &mut cores, worker, &mut conditions)?;
+        let site = Site { dir: &logs.path, cores: &mut cores, hosts: &mut hosts };
+        let store = Servers::start(args, &dataset, site, worker, &mut conditions)?;
         for index in 0..apart {
-            let line = [muster.command()?, vec![index.to_string()]].concat();
+            let node = store.own_node(args, index, apart);
+            let prefix = match &node {
+                Some(node) => node.prefix.clone(),
+                None => hosts.add(Tier::Bidder)?.prefix,
+            };
+            let line = [prefix, muster.command()?, vec![index.to_string()]].concat();
             let log = logs.path.join(format!("generator-{index}.log"));
-            let cpus = own.get(index).cloned().or_else(|| store.beside_node(args, index, apart));
+            let cpus = own.get(index).cloned().or(node.map(|node| node.cpus));
             children.start(&line, &cpus.unwrap_or_else(|| cores.take(each, Load::Usual)), &log)?;
         }
         let pins = store.unpin_memory_servers(cores.all())?;
@@ -124,12 +143,14 @@ impl Rig {
             store,
             observer,
             embedded,
-            _generators: children,
+            generators: children,
+            hosts,
             _ledger: ledger,
             logs,
         };
         rig.guarded(|rig| rig.prepare(&routes, &path))?;
         pins.iter().try_for_each(|(pid, cpus)| machine::pin_process(*pid, cpus))?;
+        rig.hosts.pause(rig.store.pids().into_iter().chain(rig.generators.pids()))?;
         Ok(rig)
     }
 
@@ -203,8 +224,7 @@ impl Servers {
     fn start(
         args: &Bench,
         dataset: &Dataset,
-        dir: &Path,
-        cores: &mut Cores,
+        site: Site<'_>,
         worker: Option<Vec<String>>,
         conditions: &mut Conditions,
     ) -> Result<Self> {
@@ -214,28 +234,45 @@ impl Servers {
             return Ok(Self::Given);
         }
         if args.access.via == Via::Valkey {
-            return Valkey::start(&args.shape, dir, cores, conditions).map(Self::Valkey);
+            return Valkey::start(&args.shape, site, conditions).map(Self::Valkey);
         }
         // Embedded nodes join only once they have their orders, so the cluster cannot serve yet.
         let start = if worker.is_some() { Cluster::launch } else { Cluster::start };
-        let spec = hotshard::spec(args, dataset, dir, cores, worker)?;
+        let mut spec = hotshard::spec(args, dataset, site.dir, site.cores, worker)?;
+        hotshard::place(&mut spec, site.hosts)?;
         hotshard::describe(&spec, args, dataset, conditions);
         Ok(Self::Hotshard(Box::new(start(spec)?)))
     }
 
-    /// The CPUs of a generator's node, if it has only one. A bidder's node is on the bidder's host.
-    fn beside_node(&self, args: &Bench, index: usize, generators: usize) -> Option<Vec<usize>> {
+    fn pids(&self) -> Vec<u32> {
+        match self {
+            Self::Hotshard(cluster) => {
+                cluster.manifest().processes.iter().map(|it| it.pid).collect()
+            }
+            Self::Valkey(valkey) => [valkey.primaries(), valkey.replicas()].concat(),
+            Self::Given => Vec::new(),
+        }
+    }
+
+    /// Where a generator's node runs, if it has only one. A bidder's node is on the bidder's host.
+    fn own_node(
+        &self,
+        args: &Bench,
+        index: usize,
+        generators: usize,
+    ) -> Option<hotshard_cluster::Setup> {
         let Self::Hotshard(cluster) = self else { return None };
         let nodes = Vec::from_iter(0..args.shape.nodes as usize);
         let [node] = even_shares(&nodes, generators).nth(index)?[..] else { return None };
-        Some(cluster.cpus(Role::Node, node))
+        Some(cluster.setup(Role::Node, node))
     }
 
     /// Memory servers that share a core would take their memory in turn. Returns the cores that each had.
     fn unpin_memory_servers(&self, all: &[usize]) -> Result<Vec<(u32, Vec<usize>)>> {
         let Self::Hotshard(cluster) = self else { return Ok(Vec::new()) };
         let servers = cluster.manifest().of(Role::MemoryServer);
-        let pins = Vec::from_iter(servers.map(|it| (it.pid, cluster.cpus(it.role, it.index))));
+        let pins =
+            Vec::from_iter(servers.map(|it| (it.pid, cluster.setup(it.role, it.index).cpus)));
         pins.iter().try_for_each(|(pid, _)| machine::pin_process(*pid, all))?;
         Ok(pins)
     }
@@ -243,8 +280,10 @@ impl Servers {
     fn routes(&self, args: &Bench, dataset: &Dataset, limits: &Limits) -> Result<Vec<Route>> {
         let access = &args.access;
         match self {
-            Self::Given => access.routes(dataset, limits, &access.addresses),
-            Self::Valkey(valkey) => access.routes(dataset, limits, &[valkey.address(0)]),
+            Self::Given => {
+                access.routes(dataset, limits, &access.addresses, access.password_file.as_ref())
+            }
+            Self::Valkey(valkey) => access.routes(dataset, limits, &[valkey.address(0)], None),
             Self::Hotshard(cluster) if access.via == Via::Redis => {
                 let ports = cluster.manifest().of(Role::Node).filter_map(|node| node.redis);
                 let ports = ports.take(args.shape.nodes as usize);
@@ -252,6 +291,7 @@ impl Servers {
                     dataset,
                     limits,
                     &ports.map(|port| port.to_string()).collect::<Vec<_>>(),
+                    cluster.manifest().password_file.as_ref(),
                 )
             }
             Self::Hotshard(cluster) => {
@@ -260,6 +300,7 @@ impl Servers {
                 let node = |listen, memory_budget| NodeSetup {
                     coordinators: manifest.coordinators(),
                     listen,
+                    secret_file: manifest.secret_file.clone(),
                     memory_budget,
                     no_shards: args.shape.stewards > 0,
                     ..access.node(dataset)
@@ -276,7 +317,9 @@ impl Servers {
     fn observer(&self, args: &Bench) -> Result<Option<Observer>> {
         match self {
             Self::Hotshard(cluster) => {
-                Ok(Some(Observer::new(cluster.manifest().coordinators(), None)))
+                let manifest = cluster.manifest();
+                let secret = manifest.secret_file.as_ref().map(Secret::from_file).transpose()?;
+                Ok(Some(Observer::new(manifest.coordinators(), secret)))
             }
             _ => Observer::of(&args.access),
         }
@@ -304,6 +347,7 @@ fn conditions(
 ) -> Result<Conditions> {
     let mut conditions = Conditions {
         hardware: vec![machine::describe()?],
+        emulated_network: args.network.describe(),
         cores: Some(cores.all().len()),
         pinned: cores.pinned,
         ..Conditions::default()
@@ -326,6 +370,10 @@ fn conditions(
         (
             limits.full_shape && !full_shape,
             "It had the limits of full shape, but not its 40 bidders and 12 memory servers.",
+        ),
+        (
+            args.network.network.is_some(),
+            "No store keeps the limits on such a network, so compare runs.",
         ),
         (args.waive_update_limit, "The limit on the updates' latency was waived."),
         (args.kill_at.is_some(), "The killed node's generator is in none of the figures."),

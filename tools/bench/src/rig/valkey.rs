@@ -1,5 +1,6 @@
 //! A Valkey Cluster of the benchmark's own, and the slots of any.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -12,8 +13,10 @@ use rustix::net::sockopt::{set_tcp_congestion, set_tcp_nodelay};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde_json::json;
 
+use super::Site;
 use super::children::Children;
-use super::cores::{Cores, Load};
+use super::cores::Load;
+use super::network::Tier;
 use crate::args::Shape;
 use crate::report::Conditions;
 use crate::target::SLOTS;
@@ -21,7 +24,8 @@ use crate::target::SLOTS;
 const PATIENCE: Duration = Duration::from_secs(60);
 const PING_INTERVAL: &str = "cluster-ping-interval";
 const SETTINGS: [(&str, &str); 12] = [
-    ("bind", "127.0.0.1"),
+    // It listens only on loopback or on the benchmark's private network.
+    ("protected-mode", "no"),
     ("cluster-enabled", "yes"),
     ("save", ""),
     ("appendonly", "no"),
@@ -41,7 +45,8 @@ const SETTINGS: [(&str, &str); 12] = [
 pub struct Valkey {
     /// The primaries' pids, and then their replicas'.
     pids: Vec<u32>,
-    ports: PortRange,
+    addresses: Vec<SocketAddr>,
+    _ports: PortRange,
     _children: Children,
 }
 
@@ -58,15 +63,14 @@ impl Valkey {
     /// Starts the servers, and returns when each replica follows its primary.
     pub fn start(
         shape: &Shape,
-        dir: &Path,
-        cores: &mut Cores,
+        Site { dir, cores, hosts }: Site<'_>,
         into: &mut Conditions,
     ) -> Result<Self> {
         let primaries = primaries(shape) as usize;
         let found = Command::new("valkey-server").arg("--version").output();
         found.context("--via valkey needs valkey-server on PATH")?;
         let ports = PortRange::reserve(4 * primaries as u16)?;
-        let (mut children, mut pids) = (Children::default(), Vec::new());
+        let (mut children, mut pids, mut addresses) = (Children::default(), Vec::new(), Vec::new());
         let cpus = match cores.pinned {
             true => cores.take(server_cores(shape), Load::Heavy),
             false => cores.all().to_vec(),
@@ -79,11 +83,14 @@ impl Valkey {
                 false if server < primaries => cores.take(threads, Load::Heavy),
                 false => cores.take(threads, Load::Light),
             };
-            let line = command(dir, ports.first() + 2 * server as u16, threads)?;
+            let host = hosts.add(Tier::Server)?;
+            let address = SocketAddr::new(host.address, ports.first() + 2 * server as u16);
+            let line = [host.prefix, command(dir, address, threads)?].concat();
+            addresses.push(address);
             let log = dir.join(format!("valkey-{server}.log"));
             pids.push(children.start(&line, &own, &log)?);
         }
-        let valkey = Self { pids, ports, _children: children };
+        let valkey = Self { pids, addresses, _ports: ports, _children: children };
         let version = valkey.form()?;
         into.target =
             format!("Valkey Cluster {version}, {primaries} primaries with a replica each");
@@ -111,12 +118,8 @@ impl Valkey {
         &self.pids[self.pids.len() / 2..]
     }
 
-    fn port(&self, server: usize) -> u16 {
-        self.ports.first() + 2 * server as u16
-    }
-
     pub fn address(&self, server: usize) -> String {
-        format!("127.0.0.1:{}", self.port(server))
+        self.addresses[server].to_string()
     }
 
     /// Makes one cluster of the servers. Returns Valkey's version.
@@ -131,8 +134,8 @@ impl Valkey {
                 cluster("ADDSLOTSRANGE").arg(slots).exec(server)?;
                 cluster("SET-CONFIG-EPOCH").arg(at + 1).exec(server)?;
             }
-            for port in (0..at).map(|earlier| self.port(earlier)) {
-                cluster("MEET").arg(("127.0.0.1", port, port + 1)).exec(server)?;
+            for (host, port) in self.addresses[..at].iter().map(|it| (it.ip(), it.port())) {
+                cluster("MEET").arg((host.to_string(), port, port + 1)).exec(server)?;
             }
         }
         let (heads, replicas) = servers.split_at_mut(primaries);
@@ -163,11 +166,12 @@ fn deal(cpus: &[usize], primary_threads: usize) -> impl Iterator<Item = usize> {
     cpus.iter().cycle().take(primary_threads).chain(left.iter().cycle()).copied()
 }
 
-fn command(dir: &Path, port: u16, threads: u32) -> Result<Vec<String>> {
+fn command(dir: &Path, address: SocketAddr, threads: u32) -> Result<Vec<String>> {
     let folder = tempfile::Builder::new().prefix("valkey-").tempdir_in(dir)?.keep();
     let own = [
-        ("port", port.to_string()),
-        ("cluster-port", (port + 1).to_string()),
+        ("bind", address.ip().to_string()),
+        ("port", address.port().to_string()),
+        ("cluster-port", (address.port() + 1).to_string()),
         ("io-threads", threads.to_string()),
         ("dir", folder.display().to_string()),
     ];

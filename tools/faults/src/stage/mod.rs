@@ -1,9 +1,8 @@
 //! The cluster under test, and what can be done to it.
 
 mod cores;
-mod delay_line;
+mod filters;
 mod monitor;
-mod network;
 mod power;
 mod slow_disks;
 mod targets;
@@ -18,13 +17,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_cluster::{Cluster, Role, Signal, Spec};
+use hotshard_network::{Link, Network, Paths, Pauses, Wiring};
 
 use self::cores::Rival;
 pub use self::monitor::{Footprints, Monitor, ledger_lag_ms};
-use self::network::Network;
 use self::power::Power;
 use self::slow_disks::SlowDisks;
-use crate::scenario::Shape;
+use crate::scenario::{Noise, Scenario};
 
 /// How long a process gets to end after SIGTERM, and the cluster to be whole again.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -53,6 +52,9 @@ pub struct Stage {
     power: Option<Power>,
     deaf: BTreeSet<usize>,
     slowed: BTreeSet<Id>,
+    throttled: BTreeSet<usize>,
+    /// While the network is noisy.
+    noise: Option<Pauses>,
     /// The ids of the processes that are crowded or starved.
     confined: BTreeSet<u32>,
     rival: Option<Rival>,
@@ -64,7 +66,8 @@ pub struct Stage {
 
 impl Stage {
     /// With namespaces, this moves the calling thread to the private network for good.
-    pub fn start(program: &Path, dir: &Path, shape: &Shape) -> Result<Self> {
+    pub fn start(program: &Path, dir: &Path, scenario: &Scenario) -> Result<Self> {
+        let shape = &scenario.cluster;
         let mut spec = Spec {
             nodes: shape.nodes,
             memory_servers: shape.memory_servers,
@@ -87,10 +90,14 @@ impl Stage {
             .into_iter()
             .flat_map(|role| (0..spec.count(role)).map(move |index| (role, index)))
             .collect();
-        let network = shape.namespaces.then(|| Network::enter(all.len())).transpose()?;
-        if let Some(network) = &network {
-            for (host, &(role, index)) in all.iter().enumerate() {
-                let setup = spec.setup(role, index);
+        let threads = Network::threads_for(std::thread::available_parallelism()?.get());
+        let wiring =
+            if scenario.shapes_links() { Wiring::Switch { threads } } else { Wiring::Bridge };
+        let mut network = shape.namespaces.then(|| Network::enter(wiring)).transpose()?;
+        if let Some(network) = &mut network {
+            for &(role, index) in &all {
+                let (host, setup) = (network.add_host()?, spec.setup(role, index));
+                filters::prepare(network, host)?;
                 (setup.host, setup.prefix) = (Network::address(host), network.prefix(host));
             }
         }
@@ -116,6 +123,8 @@ impl Stage {
             power,
             deaf,
             slowed,
+            throttled: BTreeSet::new(),
+            noise: None,
             confined,
             rival,
             harmed,
@@ -152,23 +161,54 @@ impl Stage {
         folders.try_for_each(|data| power.cut(data))
     }
 
-    /// Drops every packet from `senders` to `receivers` that has over `longest` bytes.
-    pub fn mute(&mut self, senders: &[Id], receivers: &[Id], longest: u16) -> Result<()> {
-        let network = self.network.as_ref().context("cutting links takes `namespaces = true`")?;
-        let hosts = |ids: &[Id]| -> Vec<usize> {
-            (0..self.all.len()).filter(|host| ids.contains(&self.all[*host])).collect()
-        };
-        for host in hosts(receivers) {
-            network.deafen(host, &hosts(senders), longest)?;
-            self.deaf.insert(host);
+    fn network(&self) -> Result<&Network> {
+        self.network.as_ref().context("that takes `namespaces = true`")
+    }
+
+    fn hosts(&self, ids: &[Id]) -> Vec<usize> {
+        (0..self.all.len()).filter(|host| ids.contains(&self.all[*host])).collect()
+    }
+
+    /// Limits these processes' links to so many bits a second, each way.
+    pub fn throttle(&mut self, ids: &[Id], rate: f64, queue: Duration) -> Result<()> {
+        let (rate_in, rate_out) = (Some(rate), Some(rate));
+        for host in self.hosts(ids) {
+            self.network()?
+                .change_link(host, |it| *it = Link { rate_in, rate_out, queue, ..*it })?;
+            self.throttled.insert(host);
         }
         Ok(())
     }
 
+    pub fn make_noise(&mut self, noise: &Noise) -> Result<()> {
+        self.network()?.set_paths(Paths {
+            round_trip: Duration::from_millis(noise.round_trip_ms),
+            round_trip_p99: Duration::from_millis(noise.p99_ms),
+            loss: noise.loss_percent / 100.0,
+        })?;
+        let pids = self.running().map(|it| it.1);
+        self.noise = Some(Pauses::start(pids, noise.pause_percent / 100.0)?);
+        Ok(())
+    }
+
+    /// How many packets the paths have lost, and how many full queues have dropped, since the last call.
+    pub fn take_losses(&self) -> Option<(u64, u64)> {
+        self.network.as_ref()?.take_traffic().ok().map(|it| (it.lost, it.dropped))
+    }
+
+    /// Drops every packet from `senders` to `receivers` that has over `longest` bytes.
+    pub fn mute(&mut self, senders: &[Id], receivers: &[Id], longest: u16) -> Result<()> {
+        let network = self.network()?;
+        for host in self.hosts(receivers) {
+            filters::deafen(network, host, &self.hosts(senders), longest)?;
+        }
+        self.deaf.extend(self.hosts(receivers));
+        Ok(())
+    }
+
     pub fn spoil_datagrams(&mut self, ids: &[Id], lose: u8, repeat: u8) -> Result<()> {
-        let network = self.network.as_ref().context("that takes `namespaces = true`")?;
-        for host in (0..self.all.len()).filter(|host| ids.contains(&self.all[*host])) {
-            network.spoil_datagrams(host, lose, repeat)?;
+        for host in self.hosts(ids) {
+            filters::spoil_datagrams(self.network()?, host, lose, repeat)?;
             self.deaf.insert(host);
         }
         Ok(())
@@ -179,10 +219,7 @@ impl Stage {
             if let (Role::Coordinator, index) = id {
                 self.disks.as_ref().context("that takes `slow_disks = true`")?.set(index, delay)?;
             } else {
-                self.network
-                    .as_mut()
-                    .context("that takes `namespaces = true`")?
-                    .delay(host, delay)?;
+                self.network()?.change_link(host, |link| link.delay = delay)?;
             }
             self.slowed.insert(id);
         }
@@ -219,7 +256,15 @@ impl Stage {
             .try_for_each(cores::release)?;
         self.slow(&Vec::from_iter(self.slowed.iter().copied()), Duration::ZERO)?;
         if let Some(network) = &self.network {
-            std::mem::take(&mut self.deaf).into_iter().try_for_each(|host| network.heal(host))?;
+            for host in std::mem::take(&mut self.deaf) {
+                filters::clear(network, host)?;
+            }
+            for host in std::mem::take(&mut self.throttled) {
+                network.change_link(host, |link| *link = Link::default())?;
+            }
+            if self.noise.take().is_some() {
+                network.set_paths(Paths::default())?;
+            }
         }
         while let Some(((role, index), harm)) = self.harmed.pop_first() {
             if harm == Harm::Terminated
