@@ -4,6 +4,8 @@
 A case exits with 0 if the promise held, 1 if the bug showed and 2 if it could not be set up. This fails if a case could not be
 set up, if a bug that always shows has stopped showing, if a fixed one shows,
 or if the cases, expected.toml and the README's known issues disagree. It needs root.
+
+A race decides some cases, so neither of their outcomes says anything about a change. They run only by name or with --races.
 """
 
 import argparse
@@ -62,7 +64,8 @@ def is_as_expected(name: str, always: bool, is_fixed: bool, binary: Path) -> boo
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the cases to run [default: all]")
+    parser.add_argument("names", nargs="*", help="the cases to run [default: all that no race decides]")
+    parser.add_argument("--races", action="store_true", help="run the cases that a race decides, and no others")
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="how many run at once")
     parser.add_argument("--binary", type=Path, default=TOP / "target/debug/hotshard", help="as `cargo build --workspace` leaves it")
     options = parser.parse_args()
@@ -78,7 +81,7 @@ def main() -> None:
         return is_as_expected(name, name in expected["always"], name in expected["fixed"], options.binary)
 
     with ThreadPoolExecutor(options.j) as pool:
-        results = list(pool.map(judge, options.names or listed))
+        results = list(pool.map(judge, options.names or (expected["race"] if options.races else expected["always"] + expected["fixed"])))
     if not all(results):
         sys.exit(
             "mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its line in the README"
