@@ -125,12 +125,18 @@ impl World {
     pub(crate) fn probe(&mut self, c: usize, process: u64, probe: Probe) {
         let target = Host::parse(&probe.address);
         let Host::Server(s) = target else { panic!("{target} is probed") };
+        // On a network, a probe outlasts a short pause.
+        let paused_for = self.paused_until(target).saturating_sub(self.now());
+        let longest_pause = if self.setup.network.is_some() { SECOND } else { 0 };
+        let exchange = self.modelled_exchange(Host::Coordinator(c), target);
         let answers = self.net.connects(Host::Coordinator(c), target, self.now())
-            && self.paused_until(target) <= self.now();
+            && paused_for <= longest_pause
+            && exchange.is_some();
         let (result, delay) = match &mut self.servers[s] {
             Some(server) if answers => {
                 let found = server.claim(probe.cluster, self.setup.label(target));
-                (found, self.latency() + 2 * self.detour([Host::Coordinator(c), target]))
+                let detour = 2 * self.detour([Host::Coordinator(c), target]);
+                (found, self.latency() + detour + paused_for + exchange.unwrap_or_default())
             }
             _ => (Probed::Unreachable, if answers { self.latency() } else { SECOND }),
         };

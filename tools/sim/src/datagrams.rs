@@ -18,6 +18,10 @@ impl World {
                 self.tally.add("datagrams lost", 1);
                 continue;
             }
+            if self.setup.network.is_some() {
+                self.post_datagram(from, body.clone());
+                continue;
+            }
             let late = self.dice.percent(path.stray_percent);
             let extra = if late { self.dice.spread(self.setup.latency, LONGEST_DELAY) } else { 0 };
             let ends = [from, from.other_end()].map(|end| self.net.remote(end));
@@ -41,7 +45,7 @@ impl World {
             if self.net.socket(to).open {
                 self.hand_over(to, Packet::Datagram(body));
             }
-        } else if self.dice.percent(80) {
+        } else if self.setup.network.is_some() || self.dice.percent(80) {
             self.queue.at(paused_until, Event::Datagram(to, body));
         }
     }

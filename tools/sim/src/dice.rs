@@ -35,6 +35,16 @@ impl Dice {
         self.between(floor, most.min(floor * 2))
     }
 
+    /// From the standard normal distribution, by the Box-Muller transform.
+    pub fn normal(&mut self) -> f64 {
+        (-2.0 * (1.0 - self.0.f64()).ln()).sqrt() * (std::f64::consts::TAU * self.0.f64()).cos()
+    }
+
+    /// The gap between two arrivals of a Poisson process.
+    pub fn exponential(&mut self, mean: Nanos) -> Nanos {
+        (-(1.0 - self.0.f64()).ln() * mean as f64) as Nanos
+    }
+
     pub fn percent(&mut self, chance: u64) -> bool {
         self.0.u64(..100) < chance
     }

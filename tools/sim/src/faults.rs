@@ -8,6 +8,7 @@ use crate::host::{HOSTS, Host, Hosts, MOST_NODES};
 use crate::net::Packet;
 use crate::plan::{Cue, Fault, Scene, Start, Way, Who};
 use crate::slowness::Slowness;
+use crate::traffic::Shift;
 use crate::workload::Rush;
 use crate::world::{Event, World};
 
@@ -166,6 +167,15 @@ impl World {
                 self.faults.excuses.wall_stepped(host, millis);
             }
             (Fault::Slow(slowness), _) => self.slow_down(host, slowness),
+            (Fault::Narrow { rates, span }, _) => self.narrow(host, rates, span),
+            (Fault::Load(caller), Host::Node(node)) => {
+                let until = self.trouble(Trouble::Overload, caller.span);
+                (0..caller.under_way).for_each(|_| self.load(Shift { caller, node, until }));
+            }
+            (Fault::Bid(caller), Host::Node(node)) => {
+                self.faults.healed_at = self.faults.healed_at.max(now + caller.span);
+                self.bid(Shift { caller, node, until: now + caller.span });
+            }
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),

@@ -11,6 +11,7 @@ use hotshard_history::{Action, FINAL_AFTER, History, Operation, Reply};
 use hotshard_node::{Answer, Deadline, Done, Job, Lookups, Page, Phase, Ticket};
 
 use crate::dice::{MICRO, MILLI, Nanos};
+use crate::figures::Request;
 use crate::host::{Host, Hosts};
 use crate::node::Input;
 use crate::report::{Check, Failure};
@@ -30,7 +31,7 @@ const GRACE: Nanos = 25 * MILLI;
 pub struct Ledger {
     pub history: History,
     /// By ticket. `None` once a job has ended.
-    jobs: Vec<Option<Open>>,
+    jobs: Vec<Option<Box<Open>>>,
     pub open: usize,
     /// Jobs that ended in an error.
     pub errors: u64,
@@ -45,6 +46,12 @@ pub struct Ledger {
     pub count: Option<u64>,
     /// The scan that is under way.
     pub scan: Option<Scan>,
+}
+
+impl Ledger {
+    pub fn next_ticket(&self) -> Ticket {
+        Ticket(self.jobs.len() as u64)
+    }
 }
 
 struct Open {
@@ -101,7 +108,7 @@ impl World {
         self.trace_job(n, ticket, &job);
         self.ledger.open += 1;
         let after = |span| self.clocks[n].when(now.moment + Duration::from_nanos(span));
-        self.ledger.jobs.push(Some(Open {
+        self.ledger.jobs.push(Some(Box::new(Open {
             node: n,
             call: self.now(),
             deadline: after(within),
@@ -111,7 +118,7 @@ impl World {
             is_late: write.is_some() && stall + LEAST_WRITE_TIME.as_nanos() as Nanos > within,
             write,
             with_caller: Some((job, now)),
-        }));
+        })));
         match stall {
             0 => self.caller_goes_on(ticket),
             _ => self.queue.after(stall, Event::Caller(ticket)),
@@ -151,6 +158,7 @@ impl World {
             let late = (self.now() - due) / MICRO;
             self.fail(Check::EndsOnce, format!("{ticket:?} ended {late} µs after its deadline"));
         }
+        let is_loaded = self.count_in_figures(ticket, open.call, &done);
         match (done, open.write.take()) {
             (Done::Write(result), Some(sent)) => {
                 if let Err(error) = result {
@@ -171,11 +179,15 @@ impl World {
                 let is_alone = is_stored && !self.map().owed.is_empty() && running.count() < 2;
                 self.tally.add("changes acknowledged with one server", is_alone.into());
                 let reply = translate::reply(&action, result);
+                // These would swamp the history. The value of one that applied all the same would have no writer there.
+                if is_loaded && reply == Reply::Refused {
+                    return self.workload.write_ended(&sent.key, None);
+                }
                 // Its answer may come later, but it takes effect by its deadline or never.
                 self.write_ended(&open, self.now().min(open.deadline), sent, action, reply);
             }
             (Done::Lookups(lookups), None) => self.lookups_ended(&open, ticket, &lookups),
-            (Done::Scan(Ok(page)), None) => self.page_ended(open, page),
+            (Done::Scan(Ok(page)), None) => self.page_ended(*open, page),
             (Done::Scan(Err(error)), None) => {
                 self.ledger.scan = None;
                 self.note_error_of_all_shards(&open, ticket, error);
@@ -186,6 +198,27 @@ impl World {
                 self.fail(Check::EndsOnce, format!("{ticket:?} ended as another job: {done:?}"))
             }
         }
+    }
+
+    /// Says whether the job was a loader's.
+    fn count_in_figures(&mut self, ticket: Ticket, call: Nanos, done: &Done) -> bool {
+        let is_failure = |error: &Error| !translate::is_answer(*error);
+        let (request, error) = match done {
+            Done::Write(result) => {
+                (Request::Update, result.as_ref().err().copied().filter(is_failure))
+            }
+            Done::Lookups(all) => {
+                let errors = (0..all.len()).filter_map(|index| all.content(index).err());
+                (Request::Lookups, errors.into_iter().find(is_failure))
+            }
+            _ => return false,
+        };
+        let (is_loaded, now) = (self.loader_goes_on(ticket, error.is_some()), self.now());
+        if self.calm.span.contains(&now) {
+            let request = if is_loaded { Request::Put } else { request };
+            self.tally.figures.requests.entry(request).or_default().note(now - call, error);
+        }
+        is_loaded
     }
 
     fn shard_of(&self, key: &[u8]) -> ShardId {
@@ -257,6 +290,7 @@ impl World {
                 Error::DataLoss if self.faults.excuses.pool_was_harmed => {
                     self.ledger.losses.push((shard, open.call, detail))
                 }
+                _ if self.upset(Check::Explained, detail.clone()) => {}
                 _ => self.fail(Check::Explained, detail),
             }
         }

@@ -7,6 +7,7 @@
 //! assert_eq!(report.failure, None);
 //! ```
 
+mod calm;
 mod coordinator;
 mod cues;
 mod cuts;
@@ -16,12 +17,14 @@ mod dice;
 mod excuses;
 mod faults;
 mod feed;
+mod figures;
 mod floor;
 mod host;
 mod keys;
 mod last_index;
 mod ledger;
 mod net;
+mod network;
 mod node;
 mod operator;
 mod oracle;
@@ -41,14 +44,18 @@ mod slowness;
 mod swarm;
 mod table_damage;
 mod trace;
+mod traffic;
 mod translate;
 mod twins;
 mod workload;
 mod world;
 
+pub use calm::{Links, Sizes};
 pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
+pub use figures::{Figures, Outcomes, Request};
 pub use host::{Host, Hosts};
+pub use network::{MEGABIT, Network, Rates};
 pub use plan::{
     Cue, Datagrams, Fault, Flips, Gaps, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which,
     Who,
@@ -58,3 +65,4 @@ pub use run::run;
 pub use search::{Findings, search, shrink};
 pub use slowness::{Course, Slowness};
 pub use swarm::Theme;
+pub use traffic::{Bidder, Loader};

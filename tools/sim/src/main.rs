@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anstream::println;
 use clap::Parser;
-use hotshard_sim::{Findings, Plan, SECOND, Theme, run, search, shrink};
+use hotshard_sim::{Findings, Links, Plan, SECOND, Sizes, Theme, run, search, shrink};
 
 /// Runs simulated hotshard clusters under faults, one for each seed.
 #[derive(Parser)]
@@ -44,6 +44,14 @@ struct Args {
     /// Put the hosts in racks, and lose whole ones
     #[arg(long, conflicts_with = "scarce")]
     racks: bool,
+    /// Make no fault, and fail if the store takes these links for one. Prints what the clients got
+    #[arg(long, conflicts_with_all = ["theme", "scarce", "racks"])]
+    links: Option<Links>,
+    #[command(flatten)]
+    sizes: Sizes,
+    /// Put the cloud network's jitter, loss and pauses under the plan
+    #[arg(long)]
+    noise: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
@@ -68,7 +76,12 @@ fn main() -> ExitCode {
     let (seeds, start) = ((args.first..=u64::MAX).filter(wanted).take(args.count), Instant::now());
     let findings =
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
-            let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
+            let plan = match args.links {
+                Some(links) => Plan::with_links(links, args.sizes, seed),
+                None if args.scarce => Plan::scarce(seed),
+                None => Plan::random(seed),
+            };
+            let plan = if args.noise { plan.with_noise() } else { plan };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.campaigns { plan.with_campaigns() } else { plan };
             let plan = if args.ledger { plan.with_ledger() } else { plan };
@@ -77,15 +90,16 @@ fn main() -> ExitCode {
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
             let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };
             let plan = if args.shrink { shrink(plan) } else { plan };
+            let kind = args.links.map_or(format!("{:?}", Theme::of(seed)), |it| format!("{it:?}"));
             if args.trace || args.shrink {
-                println!("{:?}\n{:?}\n{:?}", Theme::of(seed), plan.setup, plan.load);
+                println!("{kind}\n{:?}\n{:?}", plan.setup, plan.load);
                 plan.prologue.iter().for_each(|fault| println!("{fault:?}"));
                 plan.scenes.iter().for_each(|scene| println!("{scene:?}"));
                 plan.cuts.iter().for_each(|cuts| println!("{cuts:?}"));
             }
             let report = run(&plan, args.trace);
             if let Some(failure) = &report.failure {
-                println!("seed {seed} ({:?}) failed: {failure}", Theme::of(seed));
+                println!("seed {seed} ({kind}) failed: {failure}");
             }
             report
         });
@@ -93,6 +107,9 @@ fn main() -> ExitCode {
     let Findings { seeds, failures, tally } = findings;
     for (name, count) in tally.counts.iter().filter(|_| args.tally) {
         println!("{count:>14} {name}");
+    }
+    if args.links.is_some() {
+        println!("{}", tally.figures);
     }
     println!(
         "{} of {seeds} seeds failed: {} operations and {} events in {} simulated s, in {:.1} s",

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use hotshard_wire::Identity;
+use hotshard_wire::{Identity, frame, handshake};
 
 use crate::dice::{MILLI, Nanos, SECOND};
 use crate::host::{HOSTS, Host, MOST_SERVERS};
+use crate::network::{Fabric, Tcp};
 use crate::world::{Event, World};
 
 /// One end of a link.
@@ -30,6 +31,17 @@ pub enum Packet {
     Closed,
 }
 
+impl Packet {
+    /// What it takes of a stream.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Hello(_) | Self::Welcome(_) => handshake::PADDING as u64,
+            Self::Frame(body) | Self::Datagram(body) => (frame::PREFIX + body.len()) as u64,
+            Self::Closed => 1,
+        }
+    }
+}
+
 pub struct Socket {
     pub host: Host,
     /// Whether a process has it open.
@@ -37,10 +49,15 @@ pub struct Socket {
     /// Nothing reaches it until then. It does not look idle meanwhile, as if bytes trickled in.
     pub held_until: Nanos,
     inbound: VecDeque<(Nanos, Packet)>,
+    /// What it sends, in a plan with a network.
+    pub tcp: Tcp,
+    /// It hears of the other end's closing only then.
+    hears_close_at: Nanos,
 }
 
 pub struct Net {
     sockets: Vec<Socket>,
+    pub fabric: Fabric,
     /// By sender and receiver.
     cut_until: [[Nanos; HOSTS]; HOSTS],
     /// When each memory server's network is free again, for what it is sent and for what it sends.
@@ -49,7 +66,12 @@ pub struct Net {
 
 impl Net {
     pub fn new() -> Self {
-        Self { sockets: Vec::new(), cut_until: [[0; HOSTS]; HOSTS], free_at: Default::default() }
+        Self {
+            sockets: Vec::new(),
+            fabric: Fabric::new(),
+            cut_until: [[0; HOSTS]; HOSTS],
+            free_at: Default::default(),
+        }
     }
 
     pub fn socket(&mut self, id: SocketId) -> &mut Socket {
@@ -84,13 +106,24 @@ impl World {
     pub(crate) fn dial(&mut self, from: Host, to: Host, identity: Identity) -> SocketId {
         let id = SocketId(self.net.sockets.len());
         for (host, open) in [(from, true), (to, false)] {
-            self.net.sockets.push(Socket { host, open, held_until: 0, inbound: VecDeque::new() });
+            let (inbound, tcp) = (VecDeque::new(), Tcp::new());
+            self.net.sockets.push(Socket {
+                host,
+                open,
+                held_until: 0,
+                inbound,
+                tcp,
+                hears_close_at: 0,
+            });
         }
         self.send(id, Packet::Hello(identity));
         id
     }
 
     pub(crate) fn latency(&mut self) -> Nanos {
+        if let Some(network) = self.setup.network {
+            return self.modelled_delay(network);
+        }
         let usual = self.setup.latency;
         let most = if self.dice.percent(2) { 8 * usual } else { usual };
         self.dice.between(usual / 2, most)
@@ -117,12 +150,22 @@ impl World {
     }
 
     fn carry(&mut self, from: SocketId, packet: Packet, extra: Nanos) {
-        let extra = extra + self.detour([from, from.other_end()].map(|end| self.net.remote(end)));
-        let due = self.transmit(from, &packet) + self.latency() + extra;
-        let inbound = &mut self.net.socket(from.other_end()).inbound;
+        if self.setup.network.is_some() {
+            return self.write_to_tcp(from, packet);
+        }
+        let due = self.latency() + extra;
+        self.reach(from.other_end(), packet, due);
+    }
+
+    /// Has a packet reach a socket after `delay`, and what slowness and a server's bandwidth add.
+    pub(crate) fn reach(&mut self, to: SocketId, packet: Packet, delay: Nanos) {
+        let delay = delay + self.detour([to, to.other_end()].map(|end| self.net.remote(end)));
+        let due = self.transmit(to.other_end(), &packet) + delay;
+        let Socket { inbound, hears_close_at, .. } = self.net.socket(to);
+        let due = if matches!(packet, Packet::Closed) { due.max(*hears_close_at) } else { due };
         inbound.push_back((due, packet));
         if inbound.len() == 1 {
-            self.queue.at(due, Event::Arrival(from.other_end()));
+            self.queue.at(due, Event::Arrival(to));
         }
     }
 
@@ -134,7 +177,9 @@ impl World {
         let under_way = &mut self.net.socket(id.other_end()).inbound;
         if !under_way.is_empty() && self.dice.percent(50) {
             under_way.truncate(self.dice.below(under_way.len()));
+            self.net.socket(id).tcp.discard();
         }
+        self.net.socket(id.other_end()).hears_close_at = self.now() + lag;
         self.carry(id, Packet::Closed, lag);
     }
 
@@ -167,6 +212,9 @@ impl World {
         if self.net.socket(id).open {
             self.net.socket(id).open = !matches!(packet, Packet::Closed);
             self.hand_over(id, packet);
+        } else if matches!(packet, Packet::Frame(_)) {
+            // It resets the connection.
+            self.net.socket(id.other_end()).tcp.discard();
         }
     }
 

@@ -48,6 +48,7 @@ impl World {
         self.tally_tails(delta);
         self.check_twins(delta);
         self.judge_former_tables(self.now());
+        self.watch_calm(delta);
         self.tally_changes(delta);
         self.tally_late_nodes(&delta.changes);
         let any_down = delta.changes.iter().any(

@@ -7,7 +7,9 @@ use hotshard_node::Tuning;
 use crate::cuts::Cuts;
 use crate::dice::Nanos;
 use crate::host::{Host, Hosts};
+use crate::network::{Network, Rates};
 use crate::slowness::Slowness;
+use crate::traffic::{Bidder, Loader};
 
 /// Everything that decides a run.
 #[derive(Clone, Debug)]
@@ -43,6 +45,8 @@ pub struct Setup {
     pub id_memory: Nanos,
     /// The usual one-way delay.
     pub latency: Nanos,
+    /// With one, the links are TCP connections over it, and `latency` only paces the clients.
+    pub network: Option<Network>,
     /// The usual time that Raft takes to commit.
     pub commit: Nanos,
     /// The longest that a node takes to notice input.
@@ -375,6 +379,15 @@ pub enum Fault {
         batch: u64,
         write_percent: u64,
     },
+    /// The host's port has these rates, in a plan with a [`Network`]. That excuses nothing.
+    Narrow {
+        rates: Rates,
+        span: Nanos,
+    },
+    /// A loader works on the node. That excuses only `TRYAGAIN`.
+    Load(Loader),
+    /// A bidder works on the node. That excuses nothing.
+    Bid(Bidder),
     /// Many jobs on hot keys.
     Burst {
         span: Nanos,

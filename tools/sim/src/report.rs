@@ -6,6 +6,7 @@ use std::fmt;
 use hotshard_map::Counters;
 
 use crate::dice::Nanos;
+use crate::figures::Figures;
 
 /// What must hold in every run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +25,8 @@ pub enum Check {
     EndsOnce,
     /// Each error has a fault that explains it.
     Explained,
+    /// With no fault, no node is evicted, no server goes down, no table goes stale and no shard moves twice.
+    Calm,
     /// Once the faults end, the cluster repairs itself and serves every key.
     Progress,
     /// No process breaks one of its own invariants, or sends what its receiver must refuse.
@@ -48,7 +51,9 @@ impl fmt::Display for Failure {
 pub struct Tally {
     pub events: u64,
     pub operations: u64,
+    pub packets: u64,
     pub simulated: Nanos,
+    pub figures: Figures,
     pub counts: BTreeMap<&'static str, u64>,
 }
 
@@ -68,7 +73,9 @@ impl Tally {
     pub fn merge(&mut self, other: &Self) {
         self.events += other.events;
         self.operations += other.operations;
+        self.packets += other.packets;
         self.simulated += other.simulated;
+        self.figures.merge(&other.figures);
         for (name, count) in &other.counts {
             self.add(name, *count);
         }

@@ -9,7 +9,7 @@ use hotshard_map::Counters;
 use hotshard_node::Job;
 
 use crate::dice::{MILLI, Nanos, SECOND};
-use crate::host::{COORDINATORS, Host};
+use crate::host::{COORDINATORS, Host, Hosts};
 use crate::ledger::PATIENT;
 use crate::plan::{Fault, Plan};
 use crate::report::{Check, Failure, Report};
@@ -20,6 +20,9 @@ use crate::world::World;
 const HEALING: Nanos = 30 * SECOND;
 /// The load while only a long fault, or repair, is awaited.
 const QUIET_RATE: u64 = 20;
+
+/// The keys in one job of the last reads. Only loaders bring more.
+const READ_AT_ONCE: usize = 5000;
 
 /// The checker's limit for one key. A key that it cannot decide fails the run.
 const EFFORT: u64 = 500_000_000;
@@ -44,6 +47,7 @@ pub fn run(plan: &Plan, trace: bool) -> Report {
     let failure = world
         .check_history()
         .and(result)
+        .and(world.calm.upset.clone().map_or(Ok(()), Err))
         .and(world.check_no_damage())
         .and(world.check_losses())
         .err();
@@ -59,6 +63,7 @@ impl World {
         self.fill()?;
         self.suffer()?;
         self.heal()?;
+        self.calm.is_watching = false;
         for cuts in &plan.cuts {
             self.endure(cuts)?;
             self.heal()?;
@@ -103,9 +108,13 @@ impl World {
         self.schedule_scenes();
         // A new cluster's readers have no leases yet, so only the second half is counted.
         let span = self.workload.load.span;
+        (self.calm.span, self.calm.is_watching) = (self.now()..self.now() + span, true);
+        let first = self.counters();
         self.run_for(span / 2)?;
         let before = self.counters();
         self.run_for(span - span / 2)?;
+        self.tally.figures.span = span;
+        self.tally.figures.counters = self.counters().zip(&first, u64::saturating_sub);
         let counted = self.counters().zip(&before, u64::saturating_sub);
         for (name, count) in [
             ("lookups_direct under load", counted.lookups_direct),
@@ -146,9 +155,12 @@ impl World {
 
     fn read_everything(&mut self) -> Phase {
         self.trace(format_args!("PHASE every key is read"));
-        self.until_no_error("a read of every key", |world| {
-            let job = world.workload.lookups(0..world.workload.load.keys);
-            world.call_any_node(job);
+        let keys = self.workload.names().count();
+        (0..keys).step_by(READ_AT_ONCE).try_for_each(|first| {
+            self.until_no_error("a read of every key", |world| {
+                let job = world.workload.lookups(first..keys.min(first + READ_AT_ONCE));
+                world.call_any_node(job);
+            })
         })
     }
 
@@ -201,6 +213,11 @@ impl World {
     }
 
     fn compare_coordinators(&mut self) -> Phase {
+        if self.setup.network.is_some() {
+            let is_paused =
+                |world: &Self| Hosts::COORDINATORS.iter().any(|it| !world.is_running(it));
+            self.wait_until(|world| is_paused(world).then(|| "a coordinator is paused".into()))?;
+        }
         for c in 0..COORDINATORS {
             self.apply(c);
             if self.coordinators[c].as_ref().is_some_and(|c| *c.control.state() != self.raft.state)

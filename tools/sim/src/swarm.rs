@@ -218,6 +218,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         tuning: tuning(theme, dice),
         id_memory: dice.pick(&[2, 3, 4, 60, 60]) * SECOND,
         latency: dice.spread(20 * MICRO, 1500 * MICRO),
+        network: None,
         commit: dice.spread(200 * MICRO, 15 * MILLI),
         reaction: dice.spread(5 * MICRO, 500 * MICRO),
         cost: dice.spread(MICRO, 500 * MICRO),

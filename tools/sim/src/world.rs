@@ -4,12 +4,14 @@ use hotshard_control::{Gossip, Probe, Probed};
 use hotshard_format::time::Now;
 use hotshard_map::Map;
 
+use crate::calm::Calm;
 use crate::coordinator::Coordinator;
 use crate::dice::{Dice, Nanos};
 use crate::faults::Faults;
 use crate::host::{COORDINATORS, Clock, HOSTS, Host};
 use crate::ledger::Ledger;
 use crate::net::{Net, SocketId};
+use crate::network::Parcel;
 use crate::node::NodeProcess;
 use crate::plan::{Fault, Plan, Setup};
 use crate::queue::{Due, Queue};
@@ -18,11 +20,19 @@ use crate::repeats::Repeats;
 use crate::report::{Check, Failure, Tally};
 use crate::server::Server;
 use crate::trace::Tracer;
+use crate::traffic::{Bidder, Loader, Puts, Shift};
 use crate::workload::{Rush, Workload};
 
 pub enum Event {
     Arrival(SocketId),
     Datagram(SocketId, Vec<u8>),
+    /// A packet comes to its receiver's port, and has passed it.
+    AtPort(Parcel),
+    Parcel(Parcel),
+    /// The timer of this socket's TCP may be due.
+    Retransmit(SocketId),
+    /// The host's process pauses briefly.
+    Hiccup(Host),
     Start(Host),
     /// The plan's scene at this index is due.
     Scene(usize),
@@ -33,6 +43,8 @@ pub enum Event {
     Job,
     /// A client in a rush begins one.
     Rush(Rush),
+    Load(Shift<Loader>),
+    Bid(Shift<Bidder>),
     /// A client repeats the write with an id that was first sent in this place.
     Repeat(usize),
     /// A caller's thread goes on with this job.
@@ -61,6 +73,8 @@ pub struct World {
     pub map_before: Map,
     pub faults: Faults,
     pub workload: Workload,
+    pub puts: Puts,
+    pub calm: Calm,
     pub repeats: Repeats,
     pub ledger: Ledger,
     pub feed: crate::feed::Feed,
@@ -83,7 +97,9 @@ impl World {
             raft: Raft::default(),
             map_before: Map::default(),
             faults: Faults::new(plan.scenes.clone()),
-            workload: Workload::new(plan.load),
+            workload: Workload::new(plan),
+            puts: Puts::default(),
+            calm: Calm::new(plan),
             repeats: Repeats::new(plan),
             ledger: Ledger::default(),
             feed: crate::feed::Feed::new(plan.seed),
@@ -95,6 +111,7 @@ impl World {
         for host in setup.hosts().iter() {
             let delay = world.dice.between(0, 20 * setup.latency);
             world.queue.after(delay, Event::Start(host));
+            world.await_hiccup(host, delay);
         }
         for &(at, host, fault) in &plan.prologue {
             world.queue.at(at, Event::Fault(host, fault));
@@ -169,12 +186,18 @@ impl World {
         match event {
             Event::Arrival(socket) => self.arrive(socket),
             Event::Datagram(socket, body) => self.datagram_arrives(socket, body),
+            Event::AtPort(parcel) => self.parcel_reaches_port(parcel),
+            Event::Parcel(parcel) => self.parcel_arrives(parcel),
+            Event::Retransmit(socket) => self.retransmit(socket),
+            Event::Hiccup(host) => self.hiccup(host),
             Event::Start(host) => self.start(host),
             Event::Scene(index) => self.scene_is_due(index),
             Event::Fault(host, fault) => self.inflict(host, fault),
             Event::Drain(host) => self.drain(host),
             Event::Job => self.next_job(),
             Event::Rush(rush) => self.rush(rush),
+            Event::Load(shift) => self.load(shift),
+            Event::Bid(shift) => self.bid(shift),
             Event::Repeat(place) if self.workload.rate.is_some() => self.repeat(place),
             Event::Repeat(_) => {}
             Event::Caller(job) => self.caller_goes_on(job),

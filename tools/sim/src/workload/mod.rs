@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::dice::{Dice, MICRO, MILLI, Nanos, SECOND};
 use crate::keys;
 use crate::ledger::{PATIENT, SENDABLE};
-use crate::plan::Load;
+use crate::plan::{Fault, Load, Plan};
 use crate::world::{Event, World};
 
 /// The checker's work grows fast with the writes that are in doubt on one key at one time.
@@ -27,6 +27,9 @@ pub struct Workload {
     pub load: Load,
     keys: Vec<Key>,
     places: FxHashMap<Vec<u8>, usize>,
+    /// How many keys follow those of the load, for loaders to write in turn.
+    loaded_keys: usize,
+    loaded: usize,
     /// The shard of the first key. The first keys are the hot ones.
     pub hot_shard: ShardId,
     /// Makes each value unique.
@@ -81,9 +84,13 @@ impl Key {
 }
 
 impl Workload {
-    pub fn new(load: Load) -> Self {
+    pub fn new(plan: &Plan) -> Self {
+        let acts = plan.scenes.iter().flat_map(|scene| &scene.acts);
+        let under_way = acts.map(|act| if let Fault::Load(it) = act.2 { it.under_way } else { 0 });
         Self {
-            load,
+            load: plan.load,
+            loaded_keys: under_way.sum::<usize>() * 3 / 2,
+            loaded: 0,
             keys: Vec::new(),
             places: FxHashMap::default(),
             hot_shard: ShardId(0),
@@ -143,6 +150,20 @@ impl Workload {
         self.write(place, Write::Put { value, condition, expiry, return_old: false })
     }
 
+    /// A put on the next of the loaders' keys that no write is pending on, if there is one.
+    pub fn next_loaded(&mut self, value_bytes: usize, now: Nanos) -> Option<Job> {
+        let place = (0..self.loaded_keys).find_map(|_| {
+            self.loaded += 1;
+            let place = self.load.keys + self.loaded % self.loaded_keys;
+            (self.keys[place].pending_writes(now) == 0).then_some(place)
+        })?;
+        self.written += 1;
+        let mut value = format!("v{}", self.written).into_bytes();
+        value.resize(value.len().max(value_bytes), b'.');
+        let (condition, expiry) = (Condition::Always, Expiry::Never);
+        Some(self.write(place, Write::Put { value, condition, expiry, return_old: false }))
+    }
+
     pub fn lookups(&self, places: impl Iterator<Item = usize>) -> Job {
         let mut lookups = Lookups::new();
         for place in places {
@@ -163,14 +184,14 @@ impl Workload {
         self.random_job(shares, batch, now, dice)
     }
 
-    fn random_job(
+    pub fn random_job(
         &mut self,
         (hot_percent, write_percent): (u64, u64),
         batch: u64,
         now: Nanos,
         dice: &mut Dice,
     ) -> Job {
-        let all = if self.load.budgets > 0 { self.load.budgets } else { self.keys.len() };
+        let all = if self.load.budgets > 0 { self.load.budgets } else { self.load.keys };
         let hot = self.load.hot_keys;
         let pick = |dice: &mut Dice| {
             let among = if dice.percent(hot_percent) { hot } else { all };
@@ -193,7 +214,12 @@ impl World {
     /// Chooses the keys, which needs the cluster's hash seed.
     pub(crate) fn choose_keys(&mut self) {
         let (load, settings) = (self.workload.load, self.map().settings);
-        let names = keys::choose(&settings, load.keys, load.collision, &mut self.dice);
+        let names = keys::choose(
+            &settings,
+            load.keys + self.workload.loaded_keys,
+            load.collision,
+            &mut self.dice,
+        );
         self.workload.hot_shard = keys::shard_of(&settings, &names[0]);
         for (place, mut name) in names.into_iter().enumerate() {
             if load.caps {

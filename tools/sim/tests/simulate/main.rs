@@ -12,6 +12,7 @@ mod frozen;
 mod ids;
 mod last_index;
 mod links;
+mod network;
 mod racks;
 mod reader;
 mod regressions;

@@ -31,6 +31,7 @@ pub fn plan(seed: u64) -> Plan {
         },
         id_memory: 60 * SECOND,
         latency: 100 * MICRO,
+        network: None,
         commit: 2 * MILLI,
         reaction: 20 * MICRO,
         cost: MICRO,
