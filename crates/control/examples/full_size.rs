@@ -1,6 +1,6 @@
 //! Measures the CPU time that the coordinators' logic takes on a map of the full size: 65,536 shards,
-//! 3 TB of segments on 12 servers, and 128 nodes that open 300 segments a second. Two arguments give other
-//! numbers of nodes and of terabytes.
+//! 3 TB of segments on 12 servers, and 128 nodes that open 300 segments a second. Three arguments give other
+//! numbers of nodes, terabytes and servers.
 //!
 //! The nodes are the models of the tests. The time includes encoding what is sent to them, but not
 //! sockets, decoding or the replicated log. It needs about 5 GB, for the nodes' copies of the map.
@@ -20,12 +20,13 @@ fn measure(cluster: &mut Cluster, name: &str, span: Duration) {
     }
     let (frames, entries, before) = (cluster.frames, cluster.log.len(), cluster.status());
     cluster.run(span);
-    let after = cluster.status();
+    let began = Instant::now();
+    let (after, status_took) = (cluster.status(), began.elapsed());
     let rate = |count: u64| (count as f64 / span.as_secs_f64()).round();
     let [leader, follower] =
         [0, 1].map(|id| cluster.coordinators[id].cpu.div_duration_f64(span) * 100.0);
     println!(
-        "{name}: leader {leader:.1}% of a core, follower {follower:.1}%, longest call {:.1?}; each second \
+        "{name}: leader {leader:.1}% of a core, follower {follower:.1}%, longest call {:.1?}, a status {status_took:.1?}; each second \
          {} segments opened, {} repaired, {} log entries, {} frames to nodes; {} rounds, {} moves",
         cluster.coordinators[0].longest,
         rate(after.segments + after.segments_cleaned - before.segments - before.segments_cleaned),
@@ -46,17 +47,19 @@ fn stewards(cluster: &Cluster) -> Vec<usize> {
 fn main() {
     let argument = |nth| std::env::args().nth(nth).map(|it| it.parse().expect("it takes numbers"));
     let (nodes, terabytes): (usize, _) = (argument(1).unwrap_or(128), argument(2).unwrap_or(3));
+    let servers = argument(3).unwrap_or(12);
     let segments = terabytes as u64 * 1_000_000_000_000 / 2 / SEGMENT;
-    let segments_per_server = (segments * 2 + 65_536 * 2 / 3) * 102 / 100 / 12;
+    let segments_per_server = (segments * 2 + 65_536 * 2 / 3) * 102 / 100 / servers as u64;
     let shape = Shape {
         nodes,
-        servers: 12,
+        servers,
         shards: 65_536,
         buckets: 5120,
         segments_per_server,
         ..Shape::default()
     };
     let mut cluster = Cluster::formed(&shape);
+    println!("forming: longest call {:.1?}", cluster.coordinators[0].longest);
     cluster.world.records.huge = true;
     cluster.load(segments);
     cluster.run(ms(2000));

@@ -5,16 +5,14 @@ use std::time::Duration;
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Change, Grant, Rack, Renewal, ToCoordinator, ToNode};
 
-use crate::ages::Ages;
-use crate::cleaner::Stock;
 use crate::clock::{Clock, TICK};
+use crate::command::Step;
 use crate::feed::Feed;
-use crate::leader::group::Group;
-use crate::leader::{Leader, View};
+use crate::leader::Leader;
 use crate::leases::Leases;
-use crate::planner::Moves;
 use crate::roll::Roll;
 use crate::uptime::Second;
+use crate::view::Shared;
 use crate::{
     Command, Config, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
     State, Status,
@@ -32,38 +30,6 @@ pub struct Control {
     leader: Option<Leader>,
     outbox: Vec<Output>,
     next_pass: Moment,
-}
-
-/// What every coordinator keeps, and the leader's parts read.
-pub(crate) struct Shared {
-    pub seed: Seed,
-    pub config: Config,
-    pub state: State,
-    pub leases: Leases,
-    pub roll: Roll,
-    pub group: Group,
-    pub moves: Moves,
-    pub second: Second,
-    pub ages: Ages,
-    pub stock: Stock,
-    /// See [`Control::set_forked`].
-    pub is_forked: bool,
-    /// See [`Control::set_coordinator_racks`].
-    pub coordinator_racks: Vec<Option<Rack>>,
-    /// See [`Control::set_sync_time`].
-    pub sync_time: Duration,
-    clock: Clock,
-}
-
-impl Shared {
-    fn view(&self, now: Now) -> View<'_> {
-        View {
-            shared: self,
-            map: &self.state.map,
-            now: now.moment,
-            awake: self.clock.at(now.moment),
-        }
-    }
 }
 
 impl Control {
@@ -91,6 +57,7 @@ impl Control {
             is_forked: false,
             coordinator_racks: vec![None; seed.voters.into()],
             sync_time: Duration::ZERO,
+            unfit_at: None,
             clock,
         };
         Self {
@@ -109,10 +76,14 @@ impl Control {
     /// Applies the next committed entry.
     pub fn apply(&mut self, command: Command, now: Now) {
         self.next_pass = Moment::default();
-        let Shared { state, leases, roll, moves, stock, clock, .. } = &mut self.shared;
+        let Shared { state, leases, roll, moves, stock, clock, unfit_at, .. } = &mut self.shared;
         let awake = clock.advance(now.moment);
         let tag = command.tag;
+        let should_form = command.steps.contains(&Step::Form) && state.lacks_parts().is_none();
         let (delta, moved) = state.apply_and_list_moves(command);
+        if should_form && !state.formed() {
+            *unfit_at = Some(state.map.version);
+        }
         stock.applied(state, awake);
         roll.awaited.clone_from(&state.awaited);
         if let Some(leader) = &mut self.leader {

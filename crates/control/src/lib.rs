@@ -22,6 +22,7 @@ mod state;
 mod status;
 mod tenure;
 mod uptime;
+mod view;
 
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};

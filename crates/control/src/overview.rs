@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use hotshard_format::time::LEASE;
 use hotshard_map::{Harms, Map, MemberState, Report, Space, Tables};
 
-use crate::leader::{Leader, View};
+use crate::leader::Leader;
 use crate::state::{Homes, Kind};
+use crate::view::View;
 use crate::{HotKeyStatus, NodeStatus, ServerStatus, Status};
 
 /// How many hot keys and hot shards are listed.
@@ -57,14 +58,14 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
         unrestored_prefixes: map.feed.restores.guarded_prefixes().len() as u64,
-        shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
+        shards_stale: state.census.total(Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
         rounds: state.tally.rounds_finished,
         segments_cleaned: state.tally.segments_cleaned,
         space: map.globals.space,
         segment_bytes: map.settings.segment_bytes,
-        segments: state.census.count(|kind, _| kind == Kind::Segment),
+        segments: state.census.total(Kind::Segment),
         pool_bytes: up().map(|server| server.region_bytes).sum(),
         pool_used_bytes: up().map(|server| server.used_bytes).sum(),
         live_bytes: leader.and(view.stock.live_bytes()),
@@ -154,8 +155,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
 
 fn servers(view: View) -> Vec<ServerStatus> {
     let list = view.map.servers.iter().map(|(&id, row)| {
-        let held =
-            |wanted| view.state.census.count(|kind, homes| kind == wanted && homes.include(id));
+        let held = |wanted| view.state.census.count_on([id], |kind, _| kind == wanted);
         ServerStatus {
             id,
             address: row.address.clone(),
@@ -198,7 +198,7 @@ fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
 fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String> {
     let mut problems = Vec::new();
     if !status.formed {
-        let lack = view.state.created().then(|| view.state.lacks_to_form()).flatten();
+        let lack = view.state.created().then(|| view.lacks_to_form()).flatten();
         problems.push(lack.unwrap_or_else(|| "the cluster has not formed yet".to_owned()));
     } else if status.nodes == 0 {
         problems.push("no node is alive".to_owned());

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use hotshard_format::ids::ServerId;
 use hotshard_map::Rack;
 
-use crate::leader::{Leader, View};
+use crate::leader::Leader;
 use crate::state::rack_domain;
+use crate::view::View;
 use crate::{NodeStatus, Status};
 
 /// Empty only if it would. A process with no label may be in any rack.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::State;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::Crew;
+use crate::view::View;
 
 /// The bounds of that time. The least outlasts a restart.
 const LEAST: Duration = Duration::from_secs(15);

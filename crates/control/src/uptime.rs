@@ -7,7 +7,8 @@ use hotshard_format::time::{Moment, Uptime};
 use hotshard_map::Map;
 
 use crate::command::Step;
-use crate::leader::{Reports, View};
+use crate::leader::Reports;
+use crate::view::View;
 
 /// A true second, on a clock that runs as fast as Linux lets it.
 const SECOND: Duration = Duration::from_millis(1101);

@@ -12,9 +12,9 @@ use hotshard_map::SegmentState;
 use super::survey::Findings;
 use super::victims::Candidate;
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::sides_are_even;
 use crate::state::{Homes, Kind};
+use crate::view::View;
 
 /// Spreading begins when a server has less than the first of these parts of its share, and ends when
 /// it has the second. It must also lack this many segments, since a few cannot be divided evenly.

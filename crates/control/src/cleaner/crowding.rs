@@ -10,9 +10,9 @@ use hotshard_map::{LEAST_SPARES, Map, Proposal, Space};
 
 use super::{Cleaner, DENSE, STALE};
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::Supply;
 use crate::state::survivor;
+use crate::view::View;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
 /// every survey.

@@ -13,8 +13,8 @@ use tracing::debug;
 use super::Cleaner;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::View;
 use crate::state::Round;
+use crate::view::View;
 
 /// While most stewards are at work, a round ends early only if that gains this share of what it was to gain.
 const ENOUGH: f64 = 0.5;

@@ -12,7 +12,7 @@ use hotshard_map::{Harm, Harms, Mark, Segment, SegmentState};
 
 use super::Cleaner;
 use crate::command::Step;
-use crate::leader::View;
+use crate::view::View;
 
 impl Cleaner {
     /// How many segments and tables are lost or damaged.

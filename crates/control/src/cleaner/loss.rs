@@ -10,8 +10,8 @@ use super::{Cleaner, DENSE, Stock};
 use crate::State;
 use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::usable;
+use crate::view::View;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
 

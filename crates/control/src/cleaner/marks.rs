@@ -5,8 +5,8 @@ use std::time::Duration;
 use hotshard_map::{Counters, ROUND_SHARE};
 
 use crate::clock::Awake;
-use crate::leader::View;
 use crate::pool::{REPAIR_SHARE, Supply};
+use crate::view::View;
 
 /// Rounds are sized to begin when the headroom would last clients this long.
 const LEAD_SECONDS: f64 = 1.0;

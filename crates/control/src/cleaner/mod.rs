@@ -25,10 +25,11 @@ use tracing::warn;
 use crate::ages::Aged;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::{ServerWatch, View};
+use crate::leader::ServerWatch;
 use crate::pool::{Supply, usable};
 use crate::repair::{self, may_return, needs_repair};
 use crate::state::{Homes, Kind, Tally};
+use crate::view::View;
 use balance::Balance;
 use marks::{Demand, Marks};
 use shortage::Shortage;
@@ -317,7 +318,7 @@ impl Cleaner {
         // Until the next survey, whatever has been written since the last one counts as live.
         let (surveyed, opened) =
             view.stock.found().map_or((0, 0), |found| (found.live_bytes, found.opened));
-        let segments = view.state.census.count(|kind, _| kind == Kind::Segment);
+        let segments = view.state.census.total(Kind::Segment);
         let since = view.state.tally.segments_opened - opened;
         let surveyed = surveyed as f64 / f64::from(view.map.settings.segment_bytes);
         (surveyed / DENSE + since as f64).min(segments as f64)
@@ -459,5 +460,5 @@ fn unopened(view: View) -> u64 {
 
 /// Whether a stale table keeps new segments from being cleaned.
 fn is_keeping(view: View) -> bool {
-    view.state.census.count(|kind, _| kind == Kind::Stale) > 0
+    view.state.census.total(Kind::Stale) > 0
 }

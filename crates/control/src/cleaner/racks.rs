@@ -10,9 +10,10 @@ use tracing::{info, warn};
 use super::crowding::live;
 use super::{Cleaner, DENSE};
 use crate::command::Step;
-use crate::leader::{ServerWatch, View, has_one_domain};
+use crate::leader::{ServerWatch, has_one_domain};
 use crate::repair::{may_return, needs_repair};
 use crate::state::rack_domain;
+use crate::view::View;
 
 /// Racks are waived when the live data has this share of their room. It is past the ceiling, where they
 /// count again, so that growth alone does not get there. Between the two, they are waived once puts wait.

@@ -21,8 +21,8 @@ use super::crowding::{densest, is_crowded_but_fits};
 use super::victims::Candidate;
 use super::{Cleaner, DENSE};
 use crate::clock::Awake;
-use crate::leader::View;
 use crate::pool::{Supply, usable};
+use crate::view::View;
 
 /// How far the densest segment that is cleaned falls at a time, and how far in all.
 const STEP: f64 = 0.1;

@@ -15,9 +15,9 @@ use hotshard_wire::region::FIRST_EXTENT;
 use super::is_keeping;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::{Arena, Pool, Supply, usable};
 use crate::state::{Homes, survivor};
+use crate::view::View;
 
 const TURN: Duration = Duration::from_millis(50);
 /// A table waits once its draft has been refused for this long, and until its steward has not asked

@@ -10,9 +10,9 @@ use super::Cleaner;
 use super::early_end::Late;
 use crate::ages::{Aged, taken_over};
 use crate::command::Step;
-use crate::leader::View;
 use crate::pool::Supply;
 use crate::state::{Homes, Round};
+use crate::view::View;
 
 /// A round in which nothing is moved, searched or cleaned for this long is abandoned. It doubles each time.
 const STALL: Duration = Duration::from_secs(5);

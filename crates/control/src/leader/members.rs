@@ -9,11 +9,11 @@ use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Map, MemberState, Proposal, Reach};
 use tracing::warn;
 
-use super::View;
 use super::batcher::Link;
 use crate::ages::OWN_WATCH;
 use crate::clock::Awake;
 use crate::command::Step;
+use crate::view::View;
 
 /// How long a member whose links all work may hold up a barrier.
 const WEDGED_AFTER: Duration = Duration::from_millis(900);

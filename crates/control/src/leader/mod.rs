@@ -14,7 +14,6 @@ mod requests;
 mod servers;
 mod tables;
 
-use std::ops::Deref;
 use std::time::Duration;
 
 use hotshard_format::POOL_FORMAT;
@@ -25,10 +24,10 @@ use tracing::warn;
 use crate::cleaner::{Cleaner, Clearer};
 use crate::clock::{Awake, Streak, TICK};
 use crate::command::{Command, Hints, Step};
-use crate::control::Shared;
 use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::repair::Repairer;
+use crate::view::View;
 use crate::{Output, Probe, Probed};
 use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
 use group::{LASTING, OUTDONE};
@@ -46,23 +45,6 @@ const MAX_ADDRESS: usize = 300;
 const FORM_RETRY: Duration = Duration::from_secs(1);
 /// How long a hand-over of the lead may take before it is tried again.
 const HAND_OVER: Duration = Duration::from_millis(500);
-
-/// What the leader's parts may read, at one moment.
-#[derive(Clone, Copy)]
-pub(crate) struct View<'a> {
-    pub shared: &'a Shared,
-    pub map: &'a Map,
-    pub now: Moment,
-    pub awake: Awake,
-}
-
-impl Deref for View<'_> {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        self.shared
-    }
-}
 
 pub(crate) struct Leader {
     batcher: Batcher,
@@ -248,7 +230,7 @@ impl Leader {
             self.spreader.decide(view, &self.servers, steps);
         } else if self.has_gathered(view)
             && view.awake >= self.next_form
-            && view.state.lacks_to_form().is_none()
+            && view.lacks_to_form().is_none()
         {
             self.next_form = view.awake + FORM_RETRY;
             steps.push(Step::Form);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hotshard_format::ids::Incarnation;
 use hotshard_map::{Counters, LastIndex, Report};
 
-use super::View;
 use crate::clock::Awake;
+use crate::view::View;
 
 /// An older report says nothing of the present.
 const FRESH: Duration = Duration::from_millis(350);

@@ -10,10 +10,10 @@ use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::time::RENEWAL;
 use tracing::warn;
 
-use super::View;
 use super::probes::Probes;
 use crate::clock::{Awake, Streak, TICK};
 use crate::command::Step;
+use crate::view::View;
 
 /// A complaint that has stood for this long was in two reports.
 const REPEATED: Duration = RENEWAL.saturating_add(TICK);
@@ -63,11 +63,9 @@ impl ServerWatch {
         let wanted = |id| view.group.uses(id).unwrap_or_else(|| by_probe(id));
         let up = || servers.iter().filter(|(_, row)| row.up);
         let many = up().filter(|(id, _)| !wanted(**id)).count() * 2 > up().count();
-        let lacks_data = view
-            .state
-            .census
-            .count(|_, homes| homes.servers().next().is_some() && !homes.readable(view.map))
-            > 0;
+        let lacks_data = view.state.census.count_short(view.map, |_, homes| {
+            homes.servers().next().is_some() && !homes.readable(view.map)
+        }) > 0;
         let first_look = self.spells.is_empty();
         let arenas = &view.state.pool.arenas;
         self.spells

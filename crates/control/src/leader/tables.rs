@@ -10,11 +10,12 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::Tables;
 
-use super::{ServerWatch, View};
+use super::ServerWatch;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::pool::{sides_are_even, usable};
 use crate::state::{Homes, Kind};
+use crate::view::View;
 
 /// A turn rebuilds at most this many tables for each steward, and about this many bytes in all.
 const TURN: Duration = Duration::from_millis(200);

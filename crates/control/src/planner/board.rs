@@ -10,8 +10,9 @@ use hotshard_map::{Advice, MemberState, Placement};
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
 use super::pressure::{Pressure, Strain};
-use crate::leader::{Reports, View};
+use crate::leader::Reports;
 use crate::state::{Holding, poolable};
+use crate::view::View;
 
 /// A shard stays with its steward for at least this long, unless that node leaves. Operators are
 /// promised 10 s, which bounds the tables that are loaded whatever the traffic does, and coordinators

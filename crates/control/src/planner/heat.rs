@@ -9,7 +9,8 @@ use hotshard_map::Map;
 
 use crate::HotShard;
 use crate::command::Loads;
-use crate::leader::{Reports, View};
+use crate::leader::Reports;
+use crate::view::View;
 
 /// What ordering a write costs a steward, in lookups: it is logged twice and written back twice.
 const WRITE_COST: f32 = 4.0;

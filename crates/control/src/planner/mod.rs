@@ -22,7 +22,8 @@ use hotshard_map::Advice;
 
 use crate::Policy;
 use crate::clock::Awake;
-use crate::leader::{Reports, View};
+use crate::leader::Reports;
+use crate::view::View;
 use balance::Balancer;
 use board::{Board, DWELL, Node};
 use division::Divider;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::clock::Awake;
-use crate::leader::View;
+use crate::view::View;
 
 /// One shard in so many may be moved in any such span. It leaves a little of 5% for urgent moves.
 const ONE_IN: usize = 30;

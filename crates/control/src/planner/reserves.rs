@@ -15,7 +15,8 @@ use super::pressure::{Gauge, busy_share, mean};
 use crate::Config;
 use crate::ages::Aged;
 use crate::clock::Streak;
-use crate::leader::{Reports, View};
+use crate::leader::Reports;
+use crate::view::View;
 
 /// The stewards have memory for this many thirds of the index, which leaves room for values and for
 /// tables that grow while more stewards are filled.

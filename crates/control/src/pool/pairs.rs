@@ -129,7 +129,7 @@ impl Pool {
             ]
         };
         let mut order = Vec::from_iter(servers.into_iter().map(|id| (drawbacks(id), id)));
-        order.sort_by_key(|&(against, id)| {
+        order.sort_by_cached_key(|&(against, id)| {
             (against, Reverse(self.arenas[&id].credit + self.jitter(id)))
         });
         order
@@ -223,12 +223,12 @@ impl Pool {
         let mut order = self.by_table_share(map);
         if !map.before(Rules::V0_5) && order.len() >= SERVERS_FOR_HAUNTS {
             let most = self.most_share(map, order[0], bytes);
-            order.sort_by_key(|id| {
+            order.sort_by_cached_key(|id| {
                 Reverse(haunts.0.get(id).filter(|_| self.table_share(map, *id, 0) < most))
             });
         }
         order.retain(|id| self.has_room(*id, bytes));
-        order.sort_by_key(|id| !self.site_has_room(*id, bytes));
+        order.sort_by_cached_key(|id| !self.site_has_room(*id, bytes));
         let first = *order.first()?;
         order.retain(|id| map.are_apart(first, *id));
         let has_site = self.site_has_room(*order.first()?, bytes);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hotshard_format::ids::SegmentId;
 
 use crate::clock::Awake;
-use crate::leader::View;
 use crate::state::Homes;
+use crate::view::View;
 
 /// The least time between two searches of the map, for each of its segments. It keeps them to a few
 /// hundredths of the leader's time.

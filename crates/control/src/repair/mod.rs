@@ -12,9 +12,10 @@ use hotshard_format::ids::{SegmentId, ServerId};
 use hotshard_map::{Map, Mark, Segment, Space};
 
 use crate::command::Step;
-use crate::leader::{Reports, ServerWatch, View};
+use crate::leader::{Reports, ServerWatch};
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, Kind};
+use crate::view::View;
 use backlog::Backlog;
 use copiers::Copiers;
 

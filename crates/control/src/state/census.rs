@@ -1,6 +1,6 @@
 //! Running counts of where replicas lie, so that no question about them needs a scan of the map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Extent, Extents, Map, Shard};
@@ -55,21 +55,66 @@ impl Homes {
     }
 }
 
+type Counts = BTreeMap<(Kind, Homes), u64>;
+
+/// A pool of 200 servers has tens of thousands of pairs, so what is asked at each tick has an index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Census(BTreeMap<(Kind, Homes), u64>);
+#[serde(from = "Counts", into = "Counts")]
+pub(crate) struct Census {
+    counts: Counts,
+    /// The keys of `counts`, under each of their servers, and under `None` if they lack one.
+    by_server: BTreeMap<Option<ServerId>, BTreeSet<(Kind, Homes)>>,
+    primaries: BTreeMap<(Kind, Option<ServerId>), u64>,
+}
+
+impl From<Counts> for Census {
+    fn from(counts: Counts) -> Self {
+        let mut census = Self::default();
+        counts.into_iter().for_each(|(key, count)| census.add(key, count));
+        census
+    }
+}
+
+impl From<Census> for Counts {
+    fn from(census: Census) -> Self {
+        census.counts
+    }
+}
+
+/// Takes one off a count, and says whether that was the last.
+fn take_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) -> bool {
+    let count = counts.get_mut(&key).expect("the row was counted");
+    *count -= 1;
+    *count == 0 && counts.remove(&key).is_some()
+}
 
 impl Census {
     /// Counts one row's change from `old` replicas to `new` ones.
     pub fn replace(&mut self, kind: Kind, old: Option<&Extents>, new: Option<&Extents>) {
-        if let Some(new) = new {
-            *self.0.entry((kind, Homes::of(new))).or_default() += 1;
+        let [old, new] = [old, new].map(|replicas| Some((kind, Homes::of(replicas?))));
+        if old != new {
+            new.into_iter().for_each(|key| self.add(key, 1));
+            old.into_iter().for_each(|key| self.remove(key));
         }
-        if let Some(old) = old {
-            let key = (kind, Homes::of(old));
-            let count = self.0.get_mut(&key).expect("the row was counted");
-            *count -= 1;
-            if *count == 0 {
-                self.0.remove(&key);
+    }
+
+    fn add(&mut self, key @ (kind, Homes(servers)): (Kind, Homes), count: u64) {
+        *self.counts.entry(key).or_default() += count;
+        *self.primaries.entry((kind, servers[0])).or_default() += count;
+        for server in servers {
+            self.by_server.entry(server).or_default().insert(key);
+        }
+    }
+
+    fn remove(&mut self, key @ (kind, Homes(servers)): (Kind, Homes)) {
+        take_one(&mut self.primaries, (kind, servers[0]));
+        if take_one(&mut self.counts, key) {
+            for server in servers {
+                let keys = self.by_server.entry(server).or_default();
+                keys.remove(&key);
+                if keys.is_empty() {
+                    self.by_server.remove(&server);
+                }
             }
         }
     }
@@ -90,23 +135,66 @@ impl Census {
         }
     }
 
+    /// Goes over every pair of servers.
     pub fn count(&self, wanted: impl Fn(Kind, Homes) -> bool) -> u64 {
-        self.0.iter().filter(|&(&(kind, homes), _)| wanted(kind, homes)).map(|(_, n)| n).sum()
+        let all = self.counts.iter();
+        all.filter(|&(&(kind, homes), _)| wanted(kind, homes)).map(|(_, n)| n).sum()
+    }
+
+    pub fn total(&self, kind: Kind) -> u64 {
+        self.primaries
+            .range((kind, None)..)
+            .take_while(|(key, _)| key.0 == kind)
+            .map(|it| it.1)
+            .sum()
+    }
+
+    /// Counts among what has a replica on any of these servers.
+    pub fn count_on(
+        &self,
+        servers: impl IntoIterator<Item = ServerId>,
+        wanted: impl Fn(Kind, Homes) -> bool,
+    ) -> u64 {
+        self.count_under(servers.into_iter().map(Some).collect(), wanted)
+    }
+
+    /// Counts among what is [short](Homes::short), which in a healthy pool takes no time.
+    pub fn count_short(&self, map: &Map, wanted: impl Fn(Kind, Homes) -> bool) -> u64 {
+        let unusable = map.servers.iter().filter(|(_, row)| !usable(row)).map(|(id, _)| Some(*id));
+        self.count_under(unusable.chain([None]).collect(), wanted)
+    }
+
+    fn count_under(
+        &self,
+        servers: BTreeSet<Option<ServerId>>,
+        wanted: impl Fn(Kind, Homes) -> bool,
+    ) -> u64 {
+        let mut sum = 0;
+        for server in &servers {
+            // One that is under two of them counts under the first.
+            let is_first = |homes: Homes| homes.0[0] == *server || !servers.contains(&homes.0[0]);
+            let keys = self.by_server.get(server).into_iter().flatten();
+            let keys = keys.filter(|(kind, homes)| is_first(*homes) && wanted(*kind, *homes));
+            sum += keys.map(|key| self.counts[key]).sum::<u64>();
+        }
+        sum
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (Homes, u64)> {
-        self.0.iter().filter(move |((of, _), _)| *of == kind).map(|(&(_, homes), n)| (homes, *n))
+        let from = self.counts.range((kind, Homes([None; 2]))..);
+        from.take_while(move |((of, _), _)| *of == kind).map(|(&(_, homes), n)| (homes, *n))
     }
 
     /// The segments and tables that have no replica left.
     pub fn lost(&self) -> u64 {
-        self.count(|_, homes| homes.servers().next().is_none())
+        self.count_under([None].into(), |_, homes| homes.servers().next().is_none())
     }
 
     /// Orders a new pair so that the server with fewer primaries of these kinds gets this one.
     pub fn order(&self, mut pair: [Extent; 2], kinds: &[Kind]) -> Extents {
         pair.sort_by_key(|replica| {
-            self.count(|kind, homes| homes.0[0] == Some(replica.server) && kinds.contains(&kind))
+            let of = |kind: &Kind| self.primaries.get(&(*kind, Some(replica.server)));
+            kinds.iter().filter_map(of).sum::<u64>()
         });
         pair.into()
     }

@@ -56,17 +56,16 @@ impl Dealer {
 }
 
 impl State {
-    /// What the cluster lacks to form, if anything.
-    pub(crate) fn lacks_to_form(&self) -> Option<String> {
+    /// What to tell an operator if the first tables have been found not to fit.
+    pub(crate) fn lack_of_room(&self) -> String {
         let bytes = u64::from(self.map.settings.first_buckets) * BUCKET_BYTES;
-        self.lacks_parts().or_else(|| {
-            self.with_first_shards(&Hints::default()).is_none().then(|| format!(
-                "the pool has no room for two tables of {bytes} bytes for each shard; add a memory server, or start anew with more shards or fewer expected keys"
-            ))
-        })
+        format!(
+            "the pool has no room for two tables of {bytes} bytes for each shard; add a memory server, or start anew with more shards or fewer expected keys"
+        )
     }
 
-    fn lacks_parts(&self) -> Option<String> {
+    /// What the cluster lacks to form, as far as that shows without placing any table.
+    pub(crate) fn lacks_parts(&self) -> Option<String> {
         let servers = self.map.servers.values().filter(|server| usable(server)).count();
         let wanted = self.roster.watched().count().max(2);
         let nodes = self.map.members.values().filter(|member| member.takes_shards()).count();

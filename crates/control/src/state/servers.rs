@@ -86,10 +86,10 @@ impl State {
     pub(crate) fn last_replicas(&self, server: ServerId) -> u64 {
         let needed = self.map.needed_replicas().filter(|(id, _)| *id == server).count();
         needed as u64
-            + self.census.count(|kind, homes| {
+            + self.census.count_on([server], |kind, homes| {
                 let other_is_up =
                     homes.servers().any(|id| id != server && self.map.servers[&id].up);
-                kind != Kind::Draft && homes.include(server) && !other_is_up
+                kind != Kind::Draft && !other_is_up
             })
     }
 
@@ -194,7 +194,7 @@ impl State {
     pub(crate) fn left_on(&self, id: ServerId) -> u64 {
         let retained = crate::repair::retained(&self.map).filter(|homes| homes.include(id));
         let retained = if self.map.before(Rules::V0_5) { 0 } else { retained.count() as u64 };
-        self.census.count(|_, homes| homes.include(id)) + retained
+        self.census.count_on([id], |_, _| true) + retained
     }
 
     /// The servers that are up and draining, each with the replicas that it still has.
@@ -207,7 +207,7 @@ impl State {
     /// The sum of those replicas, unless there are none or a table is being rebuilt.
     pub(crate) fn left_to_drain(&self) -> Option<u64> {
         let left: u64 = self.drains().map(|(_, left)| left).sum();
-        (left > 0 && self.census.count(|kind, _| kind == Kind::Draft) == 0).then_some(left)
+        (left > 0 && self.census.total(Kind::Draft) == 0).then_some(left)
     }
 
     /// One that is up stays until nodes have stopped reading what was retired on it. Any stays until the

@@ -584,15 +584,13 @@ fn unheard(id: Incarnation, entry: &Entry, leases: &Leases, now: Awake) -> Optio
 
 fn damage(down: &Servers, state: &State) -> Damage {
     let only_there = |wanted| {
-        state.census.count(|kind, homes| {
-            kind == wanted
-                && homes.servers().next().is_some()
-                && homes.servers().all(|id| down.contains(&id))
+        state.census.count_on(down.iter().copied(), |kind, homes| {
+            kind == wanted && homes.servers().all(|id| down.contains(&id))
         })
     };
     // A stale table counts as a replica, since it can catch up from the log. Its shard is also counted
     // under `Tables`, with only its first replica.
-    let counted_twice = state.census.count(|kind, homes| {
+    let counted_twice = state.census.count_on(down.iter().copied(), |kind, homes| {
         kind == Kind::Stale && homes.servers().next().is_some_and(|id| down.contains(&id))
     });
     let all: u64 = [Kind::Segment, Kind::Tables, Kind::Stale].map(only_there).iter().sum();
