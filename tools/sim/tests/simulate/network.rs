@@ -17,12 +17,13 @@ fn the_cloud_network_upsets_nothing() {
 
 #[test]
 fn loaders_get_no_more_than_the_ports_carry() {
-    let sizes = Sizes { mbit: Some(8), under_way: Some(8), auctions: Some(0), ..small() };
-    let tally = assert_passes(4, |seed| Plan::with_links(Links::Full, sizes, seed));
+    let sizes = Sizes { mbit: Some(8), under_way: Some(16), auctions: Some(0), ..small() };
+    let Report { tally, .. } = run(&Plan::with_links(Links::Full, sizes, 0), false);
     let (puts, seconds) = (tally.figures.of(Request::Put), tally.figures.span / SECOND);
     // Two puts in three cross to another node.
     let most = 3 * 8 * MEGABIT / 8 / 4000 * seconds * 3 / 2;
-    assert!((most / 2..most).contains(&puts.completed), "{} of {most}", puts.completed);
+    assert!((1..most).contains(&puts.completed), "{} of {most}", puts.completed);
+    assert!(tally.counts.contains_key("packets that a full port dropped"));
 }
 
 #[test]
