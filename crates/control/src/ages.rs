@@ -58,8 +58,9 @@ pub(crate) struct Ages {
     pub recoveries: BTreeMap<Incarnation, Stage>,
     /// Unsettled versions that something waits for, the oldest first.
     pub barriers: VecDeque<Aged<MapVersion>>,
-    /// The round in progress, and how many shards it waits for.
-    pub round: Aged<Option<(MapVersion, usize)>>,
+    /// While any victim is queued: how many have been freed, and when the queue was last withdrawn.
+    pub queue: Aged<Option<(u64, MapVersion)>>,
+    pub survey: Aged<Option<MapVersion>>,
     /// How many replicas the draining servers have left, unless a table is on its way.
     pub drain: Aged<Option<u64>>,
     /// The unexpected process at each address that has one.
@@ -71,8 +72,10 @@ impl Ages {
     pub fn follow(&mut self, state: &State, leases: &Leases, now: Awake) {
         self.follow_recoveries(state, now);
         self.follow_barriers(state, leases, now);
-        let pending = state.round.as_ref().map(|round| round.pending.len());
-        self.round.follow(state.map.globals.round.zip(pending), now);
+        let cleaning = state.map.globals.cleaning;
+        let progress = (state.tally.segments_cleaned, cleaning.withdrawn);
+        self.queue.follow((!state.victims.is_empty()).then_some(progress), now);
+        self.survey.follow(cleaning.survey, now);
         self.drain.follow(state.left_to_drain(), now);
         self.tenure.follow(state, now);
         let sightings = &state.sightings;

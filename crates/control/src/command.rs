@@ -76,13 +76,25 @@ pub(crate) enum Step {
         from: Space,
         to: Space,
     },
-    /// `ordinal` counts the rounds begun before. `live_bytes` is the most that it has to move.
-    BeginRound {
+    /// Adds a batch of victims, each with its birth and the most bytes that are live in it. `ordinal` counts the
+    /// batches before. An empty one only says for how long the room [lasts](hotshard_map::Cleaning::lasts).
+    Queue {
         ordinal: u64,
-        victims: Vec<(SegmentId, MapVersion)>,
-        live_bytes: u64,
+        victims: Vec<(SegmentId, MapVersion, u32)>,
+        lasts_millis: u32,
     },
-    AbandonRound(MapVersion),
+    /// Takes all victims out of the queue, unless a batch has been added since.
+    Withdraw {
+        ordinal: u64,
+    },
+    BeginSurvey {
+        is_exact: bool,
+    },
+    /// The findings of one that is not finished are dropped.
+    EndSurvey {
+        name: MapVersion,
+        is_finished: bool,
+    },
     /// Starts or stops probing an address. `revision` counts the earlier changes to that list.
     Watch {
         address: String,
@@ -132,7 +144,7 @@ pub(crate) enum Step {
         from: String,
         to: String,
     },
-    /// Like `BeginRound`, for the lost segments and these damaged ones. What cannot be read is deleted.
+    /// Like `Queue`, for the lost segments and these damaged ones. What cannot be read is deleted.
     Forfeit {
         ordinal: u64,
         damaged: Vec<(SegmentId, MapVersion)>,

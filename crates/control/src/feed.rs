@@ -102,7 +102,7 @@ impl Feed {
             for change in &delta.changes {
                 match change {
                     Change::Segment(..) | Change::Ageing(_) => {}
-                    // Every allocation changes the headroom, which only paces the cleaner.
+                    // Every allocation changes the headroom, which only paces growth.
                     Change::Globals(new)
                         if *new == Globals { headroom: new.headroom, ..before } => {}
                     Change::Member(id, _) if self.hurry(*id) => {}

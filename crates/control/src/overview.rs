@@ -61,7 +61,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         shards_stale: state.census.total(Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
-        rounds: state.tally.rounds_finished,
+        rounds: state.tally.batches + state.tally.surveys,
         segments_cleaned: state.tally.segments_cleaned,
         space: map.globals.space,
         segment_bytes: map.settings.segment_bytes,

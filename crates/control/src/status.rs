@@ -58,7 +58,7 @@ pub struct Status {
     /// Segments that were short of a replica and have been emptied, since the cluster was created.
     pub segments_repaired: u64,
     pub evictions: u64,
-    /// Cleaning rounds that were finished, and the segments that they freed.
+    /// The batches of victims and the surveys that cleaning has had, and the segments that it has freed.
     pub rounds: u64,
     pub segments_cleaned: u64,
     pub space: Space,

@@ -4,6 +4,7 @@
 mod acceptance;
 mod bequest;
 mod berth;
+mod cleaning;
 mod counters;
 mod deltas;
 mod doubts;
@@ -13,7 +14,6 @@ mod harm;
 mod map;
 mod marks;
 mod message;
-mod pacer;
 mod proposal;
 mod restores;
 mod rows;
@@ -25,6 +25,7 @@ mod watermark;
 pub use bequest::{Bequest, BequestKind, Stranded};
 pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
+pub use cleaning::Cleaning;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed, PackedMap};
 pub use doubts::Doubts;
@@ -37,7 +38,6 @@ pub use message::{
     Advice, Errand, Grant, HotKey, LastIndex, PING, PoolLink, REDIAL_AFTER, Reach, Renewal, Report,
     SUSPECT, ShardLoad, StampWords, Survey, ToCoordinator, ToNode,
 };
-pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use restores::{Guard, RestoreStep, Restores, Run};
 pub use rows::*;

@@ -10,7 +10,9 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{Circles, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard, Twin};
+use crate::{
+    Circles, Cleaning, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard, Twin,
+};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,11 +70,9 @@ pub struct Globals {
     pub space: Space,
     /// The segments above the reserve that are free, or will be as soon as a barrier passes.
     pub headroom: u32,
-    /// How many twins have ever begun. Each takes half a segment of the headroom.
+    /// How many twins have ever begun.
     pub twins_begun: u64,
-    /// The cleaning round in progress, named by the version that began it. Its victims are marked
-    /// in that version, and none is added later.
-    pub round: Option<MapVersion>,
+    pub cleaning: Cleaning,
     pub rules: Rules,
     /// Only the room is left that freeing room needs. No record may be logged but in place of one in a victim.
     pub scarce: bool,

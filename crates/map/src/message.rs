@@ -225,18 +225,16 @@ pub struct HotKey {
     pub has_copy: bool,
 }
 
-/// The live bytes that a steward has in each segment but the victims of a cleaning round, beyond those in its
-/// earlier surveys of that round. It may be lost, and a shard that moves may be in two.
+/// The live bytes that a steward has in each segment, beyond those in its earlier answers to the same
+/// [survey](crate::Cleaning::survey). It may be lost, and a shard that moves may be in two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    pub round: MapVersion,
+    pub name: MapVersion,
     /// Each shard with the live bytes that it has in all segments.
     pub shards: Vec<(ShardId, u64)>,
     pub live: Vec<(SegmentId, u32)>,
     /// As in [`ToCoordinator::Grown`]. The walk has seen that growth, which would count twice if it were told later.
     pub grown: i64,
-    /// These shards [cannot be counted](crate::Map::hides_records), so all that they may have is taken as live.
-    pub is_guess: bool,
 }
 
 impl Survey {

@@ -64,10 +64,11 @@ pub enum Proposal {
         placement: Placement,
         adopt: Option<MapVersion>,
     },
-    /// No table of these shards points at a victim of this round, or ever will again.
+    /// Of the shards that the member had in the map `as_of`, no table points at these victims of that map, or
+    /// ever will again. It says nothing of a shard that came later, or of a segment that was queued again.
     Cleaned {
-        round: MapVersion,
-        shards: Vec<ShardId>,
+        as_of: MapVersion,
+        victims: Vec<SegmentId>,
     },
     /// Raises the server's `swept`.
     Swept {
@@ -100,9 +101,10 @@ pub enum Proposal {
     Drain,
     /// The member has stopped using its lease for good. It is evicted at once.
     Depart,
-    /// A record in this victim has no good replica and cannot be moved. The segment leaves the round.
+    /// A record in this victim has no good replica and cannot be moved. The segment leaves the queue, unless
+    /// it was queued after the map `as_of`.
     Spare {
-        round: MapVersion,
+        as_of: MapVersion,
         segment: SegmentId,
     },
     /// From the recoverer, in this attempt, before a tail is decided: a fenced replica of each of these
@@ -246,13 +248,6 @@ pub enum Proposal {
     /// An [`Self::Allocate`] of one segment that the member does not need yet.
     AllocateAhead {
         ordinal: u64,
-    },
-    /// A [`Self::Cleaned`] that holds only for these victims, so all others leave the round. Both lists are
-    /// sorted. The leader keeps it back unless it wants the round to end early.
-    Emptied {
-        round: MapVersion,
-        shards: Vec<ShardId>,
-        victims: Vec<SegmentId>,
     },
     /// From the steward: sets a [mark](crate::Mark::Blamed), if the epoch matches and the shard has lost slots.
     Blame {

@@ -259,7 +259,7 @@ pub enum SegmentState {
     Pinned(Incarnation),
     /// Wholly below its writer's trim mark, so no slot will be pointed at it any more.
     Sealed,
-    /// Sealed, and to be emptied in the present cleaning round.
+    /// Sealed, and queued to be emptied and freed.
     Victim,
     /// Sealed, but not to be cleaned yet: it may say what a stale table has missed of this node's
     /// changes.
@@ -277,7 +277,7 @@ impl SegmentState {
         }
     }
 
-    /// Whether the present cleaning round empties it.
+    /// Whether it is queued to be emptied.
     #[inline]
     pub fn is_victim(self) -> bool {
         matches!(self, Self::Victim | Self::Forfeit)

@@ -1,6 +1,8 @@
 //! Tallies the states that a run must be seen to reach, as the map and the planner show them.
 
-use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
+use std::collections::BTreeMap;
+
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_map::{
     Advice, BequestKind, Change, Delta, Map, Mark, MemberState, Recovery, SegmentState, Shard,
     Space,
@@ -99,21 +101,28 @@ impl World {
                 _ => {}
             }
         }
-        paths.push(("rounds ended early", ends_early(delta, &self.map_before)));
+        paths.push(("victims freed out of turn", is_out_of_turn(delta, &mut self.queued)));
         paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
         self.check_departures(delta);
         delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
 }
 
-/// Whether some victims are freed just as others leave the round.
-fn ends_early(delta: &Delta, old: &Map) -> bool {
-    let was_victim = |id| old.segment(id).is_some_and(|row| row.state.is_victim());
-    [true, false].into_iter().all(|is_freed| {
-        delta.changes.iter().any(|change| {
-            matches!(change, Change::Segment(id, row) if was_victim(*id) && row.is_none() == is_freed)
-        })
-    })
+/// Whether a victim is freed while one that was queued before it stays.
+fn is_out_of_turn(delta: &Delta, queued: &mut BTreeMap<SegmentId, MapVersion>) -> bool {
+    let mut newest_freed = None;
+    for change in &delta.changes {
+        match change {
+            Change::Segment(id, Some(row)) if row.state.is_victim() => {
+                queued.entry(*id).or_insert(delta.version);
+            }
+            Change::Segment(id, row) => {
+                newest_freed = newest_freed.max(queued.remove(id).filter(|_| row.is_none()));
+            }
+            _ => {}
+        }
+    }
+    queued.values().any(|version| Some(*version) < newest_freed)
 }
 
 fn is_lost(row: &Shard) -> bool {
@@ -181,6 +190,6 @@ fn server_paths(id: ServerId, old: &Map, map: &Map) -> [Path; 2] {
             "servers added to a short pool in need of repair",
             joined && repair_waits && is_short(old),
         ),
-        ("rounds with every server down", none_up && map.globals.round.is_some()),
+        ("surveys with every server down", none_up && map.globals.cleaning.survey.is_some()),
     ]
 }

@@ -1,12 +1,12 @@
 //! Spreads live records over the memory servers, so that one that is new takes its share of the reads
 //! even if nothing is overwritten.
 //!
-//! While a server has too little, rounds also empty segments that lie elsewhere, and it is favoured
+//! While a server has too little, cleaning also empties segments that lie elsewhere, and it is favoured
 //! for the new ones. Segments that lie on one side go first, and afterwards too if the sides are even.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_map::SegmentState;
 
 use super::survey::Findings;
@@ -20,7 +20,7 @@ use crate::view::View;
 /// it has the second. It must also lack this many segments, since a few cannot be divided evenly.
 const UNEVEN: (f64, f64) = (0.8, 0.95);
 const LEAST_LACK: f64 = 2.0;
-/// The most that a round moves for each steward. Repair would have to wait for the round to end.
+/// The most that is moved for each steward on the findings of one survey.
 const STEWARD_BYTES: f64 = (128 << 20) as f64;
 /// The favoured server gets an extra replica of one in this many new segments. With a replica of every one,
 /// it would take all the appends of the cluster.
@@ -28,14 +28,16 @@ const FAVOUR_EVERY: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Balance {
-    /// The round whose findings it goes by.
+    /// The survey whose findings it goes by, or the last version in which one of the `chosen` was queued.
     reviewed: MapVersion,
+    /// The segments that are to be emptied on those findings.
+    chosen: Option<BTreeSet<SegmentId>>,
     /// By how many live segments each server is over its share.
     excess: BTreeMap<ServerId, f64>,
     favoured: Option<ServerId>,
     /// How many segments had ever been opened when it was last favoured.
     opened: u64,
-    /// The fewest segments that a round has left on one side, and whether the next empties those.
+    /// The fewest segments that a survey has found on one side, and whether those are emptied.
     lopsided: Option<u64>,
     splits: bool,
 }
@@ -48,7 +50,7 @@ impl Balance {
     /// Whether there are records to share, and no findings since the last server came.
     pub fn needs_survey(&self, findings: Option<&Findings>, view: View) -> bool {
         let since = view.state.pool.arenas.values().map(|arena| arena.since).max();
-        findings.map(|found| found.round) < since && view.state.tally.segments_sealed > 0
+        findings.map(|found| found.name) < since && view.state.tally.segments_sealed > 0
     }
 
     /// Takes in the newest findings. Nothing is spread unless all is `calm`.
@@ -56,13 +58,19 @@ impl Balance {
         let Some(findings) = findings.filter(|_| calm) else {
             return *self = Self::default();
         };
-        if std::mem::replace(&mut self.reviewed, findings.round) == findings.round {
+        // Findings from while records were being moved would have them moved again.
+        let is_chosen = |id| self.chosen.as_ref().is_some_and(|chosen| chosen.contains(id));
+        if view.state.victims.keys().any(is_chosen) {
+            self.reviewed = view.map.version;
+        }
+        if findings.name <= self.reviewed {
             return;
         }
+        (self.reviewed, self.chosen) = (findings.name, None);
         let (map, block) = (view.map, f64::from(view.map.settings.segment_bytes));
         let mut held: BTreeMap<ServerId, (f64, f64)> = BTreeMap::new();
         let mut sealed = 0.0;
-        for (id, row) in map.all_segments().filter(|(_, row)| row.born <= findings.round) {
+        for (id, row) in map.all_segments().filter(|(_, row)| row.born <= findings.name) {
             let live = f64::from(findings.seen(id)) / block;
             let movable = if row.state == SegmentState::Sealed { live } else { 0.0 };
             sealed += movable;
@@ -70,12 +78,6 @@ impl Balance {
                 let (all, own_sealed) = held.entry(replica.server).or_default();
                 (*all, *own_sealed) = (*all + live, *own_sealed + movable);
             }
-        }
-        // What the round moved, or clients wrote meanwhile, is not in the findings.
-        let newer = Vec::from_iter(map.all_segments().filter(|(_, row)| row.born > findings.round));
-        let moved = (findings.moved_bytes as f64 / block / newer.len() as f64).min(1.0);
-        for replica in newer.iter().flat_map(|(_, row)| &row.replicas) {
-            held.entry(replica.server).or_default().0 += moved;
         }
         let live: f64 = held.values().map(|(all, _)| all).sum();
         let mut lacking = Vec::new();
@@ -102,8 +104,24 @@ impl Balance {
         }
     }
 
+    /// Those of the chosen segments that are yet to be queued.
+    pub fn victims<'a>(&mut self, all: &'a [Candidate], view: View) -> Vec<&'a Candidate> {
+        if self.chosen.is_none() {
+            self.chosen = Some(self.choose(all, view).into_iter().map(|it| it.id).collect());
+        }
+        let chosen = self.chosen.get_or_insert_default();
+        let left = Vec::from_iter(all.iter().filter(|it| chosen.contains(&it.id)));
+        // A freed segment's number may come back.
+        *chosen = left
+            .iter()
+            .map(|it| it.id)
+            .chain(chosen.iter().copied().filter(|id| view.state.victims.contains_key(id)))
+            .collect();
+        left
+    }
+
     /// The segments to empty for the favoured server's sake, or else for the sides'.
-    pub fn victims<'a>(&self, all: &'a [Candidate], view: View) -> Vec<&'a Candidate> {
+    fn choose<'a>(&self, all: &'a [Candidate], view: View) -> Vec<&'a Candidate> {
         let most = STEWARD_BYTES / f64::from(view.map.settings.segment_bytes)
             * view.state.holdings().count() as f64;
         let on_one_side =

@@ -1,7 +1,7 @@
 //! Stops the live data from growing before cleaning becomes hopeless, so that keys which are there
 //! can still be written, and the ids of their spends remembered.
 //!
-//! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
+//! A survey is too slow for that, since a bulk load can fill a small pool while one goes on. So
 //! stewards also say by how much their data has grown, a segment at a time.
 
 use hotshard_format::time::REQUEST_LIMIT;
@@ -36,7 +36,7 @@ const DENSEST: f64 = 0.98;
 #[derive(Debug, Default)]
 pub(super) struct Growth {
     total: i64,
-    /// The total when the newest round began.
+    /// The total when the newest survey began.
     begun: i64,
     /// The live data when the total was zero, once a survey has shown that, and by how much the last
     /// one may be off.
@@ -49,13 +49,13 @@ impl Growth {
         self.total = self.total.saturating_add(bytes);
     }
 
-    pub fn round_began(&mut self) {
+    pub fn survey_began(&mut self) {
         self.begun = self.total;
     }
 
     /// A walk sees any part of what changes while it goes on, and a bulk load can change much. So a
     /// survey corrects the running count only as far as it is sure to be wrong.
-    pub fn round_surveyed(&mut self, live_bytes: u64) {
+    pub fn surveyed(&mut self, live_bytes: u64) {
         let [least, most] = [self.begun.max(self.total), self.begun.min(self.total)]
             .map(|seen| live_bytes as i64 - seen);
         let guess = self.start.unwrap_or(if least > 0 { least.midpoint(most) } else { 0 });
@@ -227,7 +227,7 @@ impl Cleaner {
         limit(view).is_some_and(|limit| self.needed(view) >= limit)
     }
 
-    /// Whether puts are refused on findings that changes during their round have blurred.
+    /// Whether puts are refused on findings that changes during their survey have blurred.
     pub(super) fn doubts_crowding(&self, view: View) -> bool {
         view.map.globals.space == Space::Crowded
             && view.stock.growth.blur > view.map.settings.segment_bytes.into()
@@ -241,9 +241,9 @@ mod tests {
     #[test]
     fn a_first_survey_that_saw_all_of_a_load_counts_none_of_it_twice() {
         let mut growth = Growth::default();
-        growth.round_began();
+        growth.survey_began();
         growth.add(100);
-        growth.round_surveyed(100);
+        growth.surveyed(100);
         assert_eq!(growth.live_bytes(), 100);
     }
 
@@ -253,13 +253,13 @@ mod tests {
         assert_eq!(growth.live_bytes(), 100);
         for seen in [0, 10, 0] {
             let before = growth.total;
-            growth.round_began();
+            growth.survey_began();
             growth.total += 100;
-            growth.round_surveyed((before + seen) as u64);
+            growth.surveyed((before + seen) as u64);
             assert_eq!(growth.live_bytes(), growth.total);
         }
-        growth.round_began();
-        growth.round_surveyed(50);
+        growth.survey_began();
+        growth.surveyed(50);
         assert_eq!(growth.live_bytes(), 50);
     }
 }

@@ -1,7 +1,7 @@
 //! Carries out an operator's acceptance that data is lost.
 //!
 //! No key is just declared absent, since a steward may have its value cached and nodes may hold
-//! copies. A round deletes each slot whose record cannot be read, as any delete does, and writes
+//! copies. Cleaning deletes each slot whose record cannot be read, as any delete does, and writes
 //! anew a record that its steward still has. A shard whose tables are lost is rebuilt empty, and
 //! one that has lost only some slots has them deleted by its steward.
 
@@ -23,20 +23,18 @@ impl Cleaner {
         unreadable.min(lost + undecided.count() as u64)
     }
 
-    /// Begins a round that deletes what is lost, unless one is under way. Segments that are not yet
-    /// sealed are left to a later one. Stewards give no table up before a round has recorded the acceptance.
+    /// Queues what is lost to be deleted, unless that is under way. Segments that are not yet sealed
+    /// are left to a later batch. Stewards give no table up before a batch has recorded the acceptance.
     pub fn forfeit(view: View) -> Option<Step> {
-        let state = |id| view.map.segment(id).map(|row| row.state);
-        let first = view.state.round.as_ref().and_then(|round| round.victims.first());
         let is_news = !view.map.has_accepted_losses() && !Self::lost_shards(view).is_empty();
-        if first.is_some_and(|id| state(*id) == Some(SegmentState::Forfeit)) && !is_news {
+        if view.state.is_forfeiting() && !is_news {
             return None;
         }
         let mut sealed = view.map.all_segments().filter(|(_, row)| row.state.writer().is_none());
         let is_damaged = |id| view.map.is_marked(Mark::LostRecords(id));
         (is_news || sealed.any(|(id, row)| row.replicas.is_empty() || is_damaged(id))).then(|| {
             let damaged = damaged(view).map(|(id, row)| (id, row.born)).collect();
-            Step::Forfeit { ordinal: view.state.tally.rounds_begun, damaged }
+            Step::Forfeit { ordinal: view.state.tally.batches, damaged }
         })
     }
 

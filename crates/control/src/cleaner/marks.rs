@@ -2,30 +2,30 @@
 
 use std::time::Duration;
 
-use hotshard_map::{Counters, ROUND_SHARE};
+use hotshard_map::Counters;
 
 use crate::clock::Awake;
 use crate::pool::{REPAIR_SHARE, Supply};
 use crate::view::View;
 
-/// Rounds are sized to begin when the headroom would last clients this long.
-const LEAD_SECONDS: f64 = 1.0;
+/// The headroom is to last clients this long, which is about what a failover takes to free anything again.
+const LEAD_SECONDS: f64 = 1.25;
 /// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
-const LEAD_SHARES: (f64, f64) = (1.0 / 100.0, 1.0 / 8.0);
+const LEAD_SHARES: (f64, f64) = (1.0 / 80.0, 1.0 / 7.0);
 /// The least share while room is needed for repair, which keeps [a part](REPAIR_SHARE) of the pool free.
-const REPAIR_LEAD_SHARE: f64 = 1.0 / 20.0;
-/// The most of the spare room that is kept free in case a server is lost.
-const CUSHION_SHARE: f64 = 1.0 / 3.0;
-/// The low mark is this many times that headroom above the reserve.
-const EARLY: f64 = 1.25;
-/// A round that begins with too little headroom frees this share of it, so that it grows by a quarter.
-/// A larger round's relocations would leave none for clients.
-const CATCH_UP: f64 = 0.9;
-/// The share of the headroom that a round's relocations may take. It is below [`ROUND_SHARE`].
-const MOVED_SHARE: f64 = 0.6;
-/// The same for repair. Clients get what is left of the round's share, so the pace is about twice
-/// theirs at this share, and nine times theirs at [`MOVED_SHARE`]. Only a lack of space is worth that.
-const REPAIRED_SHARE: f64 = 0.45;
+const REPAIR_LEAD_SHARE: f64 = 1.0 / 16.0;
+/// The most of the spare room that is kept free in case a server or a rack is lost. With the rest, a victim
+/// has at least half the garbage that it would have with none kept.
+const CUSHION_SHARE: f64 = 1.0 / 2.0;
+/// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
+/// ahead of one that has stopped.
+const MOVED_SHARE: f64 = 0.5;
+/// The same for repair, which leaves some of that to cleaning for space.
+const REPAIRED_SHARE: f64 = 0.4;
+/// Below the low mark, cleaning gains this many times what puts use: with all of the lead left, and with none.
+const HASTE: (f64, f64) = (1.5, 4.0);
+/// The longest time that the room is said to last.
+const LONGEST: f64 = 60.0;
 const SAMPLE: Duration = Duration::from_millis(250);
 
 /// Segments that clients' writes fill each second. Allocations would be a poor guide: they come in
@@ -53,42 +53,59 @@ impl Demand {
             self.rate = rate.max(self.rate + (rate - self.rate) * 0.3);
         }
     }
+
+    /// For how many milliseconds the headroom lasts, if this share of each victim has to be moved.
+    pub fn lasts(&self, supply: Supply, density: f64) -> u32 {
+        let seconds = supply.headroom() as f64 * (1.0 - density) / self.rate.max(f64::EPSILON);
+        (seconds.min(LONGEST) * 1000.0) as u32
+    }
 }
 
 /// Levels of free space, in segments.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Marks {
-    /// What is free, or will be as soon as a barrier passes.
+    /// What will be free once the queue is done.
     pub free: f64,
     /// Repair uses no space below this.
     pub floor: f64,
-    /// Below this, cleaning starts.
+    /// Below this, victims are queued.
     pub low: f64,
-    /// How many segments a round frees. One that begins at the low mark uses about as many, so
-    /// under load rounds follow each other with next to no rest.
+    /// The most that cleaning should gain in a second, and with one batch while puts wait.
+    pub pace: f64,
     pub batch: f64,
-    /// The most live data that a round may have to move, and the most that repair may bring it to.
+    /// The most live data that the queue may have, and the most that repair may bring it to.
     pub budget: f64,
     pub repair_budget: f64,
 }
 
+/// What the marks depend on beside the supply and the demand.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Outlook {
+    /// The segments above the reserve that the live data does not need.
+    pub spare: u64,
+    /// The share of the pool that one failure may take.
+    pub at_risk: f64,
+    pub repair: bool,
+}
+
 impl Marks {
-    /// `spare` is the segments above the reserve that the live data does not need. A failure may take the
-    /// share `at_risk` of the pool.
-    pub fn new(supply: Supply, spare: u64, at_risk: f64, demand: &Demand, repair: bool) -> Self {
+    pub fn new(
+        supply: Supply,
+        demand: &Demand,
+        Outlook { spare, at_risk, repair }: Outlook,
+    ) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
-        let least = if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
-        let (least, most) = (capacity * least, capacity * LEAD_SHARES.1);
-        // A lost server takes up to a third of what is free, the reserve included. In a small pool
-        // that would stop puts, so its lead is as long as the reserve if the garbage allows.
-        let least = reserve.min(spare as f64 * CUSHION_SHARE).clamp(least, most);
-        let cushion = (capacity * at_risk).min(spare as f64 / 2.0);
+        let least = capacity * if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
+        let most = capacity * LEAD_SHARES.1;
+        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than
+        // before. Repair uses that up. A failure also takes its share of the reserve, which is much of a small pool.
+        let cushion =
+            if repair { reserve.min(most) } else { (capacity * at_risk).max(reserve.min(most)) };
+        let cushion = cushion.min(spare as f64 * CUSHION_SHARE);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
-        // Repair uses the cushion up, and it is won back afterwards.
-        let lead = if repair { lead } else { lead.max(cushion) };
-        // A round gives back more than it takes, so any victim may have the last free segment. Even with
+        // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
@@ -96,8 +113,9 @@ impl Marks {
             [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
         let for_puts = (demand.rate * LEAD_SECONDS).max(reserve);
         let floor = reserve + for_puts.min(capacity / REPAIR_SHARE as f64).max(1.0);
-        let batch = (lead * ROUND_SHARE).min((headroom * CATCH_UP).max(reserve - deep)).max(1.0);
-        let low = reserve + lead * EARLY;
-        Self { free: supply.soon_free as f64, floor, low, batch, budget, repair_budget }
+        let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
+        let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
+        let low = reserve + lead.max(cushion);
+        Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
 }

@@ -1,10 +1,10 @@
 //! Whether cleaning can end a shortage of space, or the pool is full.
 //!
 //! The findings say what cleaning should gain, but records may pack worse than their sizes suggest.
-//! So a shortage also learns from rounds that gain nothing. Those can have other causes, and what
+//! So a shortage also learns from batches that gain nothing. Those can have other causes, and what
 //! was learnt is therefore put to the test again and again, and forgotten when the pool changes.
 //!
-//! The findings also take each segment that was open during their round for a full one. In a crowded
+//! The findings also take each segment that was open during their survey for a full one. In a crowded
 //! pool those can hold all the room that there is, so it is not called full before they are sealed.
 //! Nor is it while the ids that have filled it are about to go. No pool is called full on findings that
 //! leave a sealed segment out, or count the records of a shard that has moved twice.
@@ -39,7 +39,7 @@ const OVERSTAY: f64 = 1.25;
 #[derive(Clone, Copy, Debug)]
 enum Doubt {
     SealingUntil(Awake),
-    /// The next round decides.
+    /// The next survey decides.
     Settling,
 }
 
@@ -58,11 +58,11 @@ pub(super) struct Shortage {
     learnt: f64,
     /// When to try them, and the wait after that.
     retry: (Awake, Duration),
-    /// Only later rounds count, and only while these are the usable servers.
+    /// Only later surveys count, and only while these are the usable servers.
     began: MapVersion,
     servers: Vec<ServerId>,
     best_free: f64,
-    /// What finished rounds should have gained since `best_free` was reached.
+    /// What finished batches should have gained since `best_free` was reached.
     promised: f64,
 }
 
@@ -70,11 +70,11 @@ fn usable_servers(view: View) -> impl Iterator<Item = ServerId> {
     view.map.servers.iter().filter(|(_, row)| usable(row)).map(|(id, _)| *id)
 }
 
-/// Whether a segment was sealed or a shard has moved since this round began.
-fn is_blurred(round: MapVersion, view: View) -> bool {
+/// Whether a segment was sealed or a shard has moved since this survey began.
+fn is_blurred(survey: MapVersion, view: View) -> bool {
     let mut sealed = view.map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
-    sealed.any(|(id, _)| view.state.sealed_at[id.index()] > round)
-        || view.map.shards.iter().any(|row| row.handed_over > round)
+    sealed.any(|(id, _)| view.state.sealed_at[id.index()] > survey)
+        || view.map.shards.iter().any(|row| row.handed_over > survey)
 }
 
 /// Each steward's open segments but for its newest, by their births.
@@ -117,7 +117,7 @@ impl Shortage {
         }
     }
 
-    /// Takes in a finished round that was planned to gain this many segments.
+    /// Takes in a finished batch that was planned to gain this many segments.
     pub fn learn(&mut self, gain: f64, supply: Supply, view: View) {
         let free = supply.soon_free as f64;
         self.promised += gain;
@@ -133,24 +133,24 @@ impl Shortage {
         }
     }
 
-    /// Judges by the candidates that the findings of this round give.
+    /// Judges by the candidates that the findings of this survey give. No victim may be queued.
     pub fn judge(
         &mut self,
         all: &[Candidate],
-        round: MapVersion,
+        survey: MapVersion,
         supply: Supply,
         ids_will_go: bool,
         view: View,
     ) {
-        if round > self.began {
+        if survey > self.began {
             let paying = all.iter().filter(|each| each.pays(self.learnt));
             let gain: f64 = paying.map(Candidate::gain).sum();
             // What is moved first fills the open segments, which are half empty on average. So while
-            // rounds can still free a segment, a near miss is left for them to settle.
+            // cleaning can still free a segment, a near miss is left for it to settle.
             let is_open = gain >= 1.0 && !self.hopeless;
             let room = if is_open { view.state.crew.stewards as f64 / 2.0 } else { 0.0 };
             let falls_short = supply.soon_free as f64 + gain + room < supply.reserve as f64 + 1.0;
-            self.needs_recount = falls_short && !self.hopeless && is_blurred(round, view);
+            self.needs_recount = falls_short && !self.hopeless && is_blurred(survey, view);
             self.hopeless = falls_short
                 && !self.needs_recount
                 && (self.hopeless || self.confirm(supply, ids_will_go, view));

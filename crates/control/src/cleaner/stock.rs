@@ -1,6 +1,6 @@
-//! What is known of the live data, and of how the last rounds went.
+//! What is known of the live data.
 //!
-//! A round can take longer than a leader lasts, so stewards tell every coordinator, and each keeps this.
+//! A survey can take longer than a leader lasts, so stewards tell every coordinator, and each keeps this.
 
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_map::Survey;
@@ -10,77 +10,70 @@ use super::survey::Findings;
 use crate::State;
 use crate::clock::Awake;
 
-/// A round, as it began.
-#[derive(Clone, Copy, Debug)]
-struct Begun {
-    name: MapVersion,
-    /// The count of finished rounds.
-    finished: u64,
-    moves_nothing: bool,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Stock {
     pub(super) growth: Growth,
-    /// The newest round's findings. Some may arrive after it has ended.
-    gathering: Option<Findings>,
+    /// The newest survey's findings. Some may arrive after it has ended.
+    pub(super) gathering: Option<Findings>,
     pub(super) findings: Option<(Awake, Findings)>,
-    running: Option<Begun>,
-    /// How many parts of long surveys have come. A round that waits for those is not stuck.
+    /// The survey in progress, and how many had been finished when it began.
+    running: Option<(MapVersion, u64)>,
+    /// How many answers and parts of long ones have come. A survey that gets those is not stuck.
     pub(super) parts: u64,
-    /// The last round, if it was abandoned, and how many in a row were.
-    pub(super) abandoned: Option<(MapVersion, u32)>,
+    /// The last survey was given up.
+    pub(super) has_failed: bool,
+    /// Victims are queued, and by the findings they are all dead.
+    moves_nothing: bool,
 }
 
 impl Stock {
     pub fn applied(&mut self, state: &State, now: Awake) {
-        let round = state.map.globals.round;
-        if let Some(ended) = self.running.take_if(|it| Some(it.name) != round) {
-            let is_abandoned = state.tally.rounds_finished == ended.finished;
-            self.abandoned = is_abandoned.then(|| (ended.name, self.failures() + 1));
-            // Dead victims need no room, so the findings may have missed a shard.
-            self.findings.take_if(|_| is_abandoned && ended.moves_nothing);
-        }
-        if let Some(name) =
-            round.filter(|name| *name == state.map.version && self.running.is_none())
-        {
+        let (cleaning, version) = (state.map.globals.cleaning, state.map.version);
+        // Dead victims need no room, so if they are stuck the findings may have missed a shard.
+        self.findings.take_if(|_| self.moves_nothing && cleaning.withdrawn == version);
+        self.moves_nothing = !state.victims.is_empty()
+            && cleaning.withdrawn < version
+            && state.victims.values().all(|victim| victim.live_bytes == 0);
+        if let Some((_, finished)) = self.running.take_if(|it| Some(it.0) != cleaning.survey) {
+            self.has_failed = state.tally.surveys == finished;
+            self.gathering.take_if(|_| self.has_failed);
             self.take_in(state, now);
-            let moves_nothing = state.round.as_ref().is_some_and(|it| it.live_bytes == 0);
-            self.running =
-                Some(Begun { name, finished: state.tally.rounds_finished, moves_nothing });
+        }
+        if cleaning.survey == Some(version) && self.running.is_none() {
+            self.running = Some((version, state.tally.surveys));
             self.gathering = Some(Findings::new(state));
-            self.growth.round_began();
+            self.growth.survey_began();
         }
     }
 
     pub fn follow(&mut self, state: &State, now: Awake) {
-        if state.round.is_none() {
+        if state.map.globals.cleaning.survey.is_none() {
             self.take_in(state, now);
         }
     }
 
     fn take_in(&mut self, state: &State, now: Awake) {
-        if let Some(findings) = self.gathering.take_if(|found| found.complete(state)) {
-            self.growth.round_surveyed(findings.live_bytes);
+        if let Some(findings) = self.gathering.take_if(|found| found.is_usable(state)) {
+            self.growth.surveyed(findings.live_bytes);
             self.findings = Some((now, findings));
         }
     }
 
-    /// A coordinator that has missed the last round's surveys may have missed much else, and a new
+    /// A coordinator that has missed the answers to the last survey may have missed much else, and a new
     /// leader does better with no count than with a wrong one.
     pub fn begin_to_lead(&mut self, state: &State, now: Awake) {
         self.follow(state, now);
-        if state.round.is_none() && self.gathering.is_some() {
+        if state.map.globals.cleaning.survey.is_none() && self.gathering.is_some() {
             (self.findings, self.growth) = Default::default();
         }
     }
 
     pub fn surveyed(&mut self, from: Incarnation, survey: &Survey) {
         self.growth.add(survey.grown);
-        self.parts += u64::from(survey.shards.is_empty());
+        self.parts += 1;
         let finished = self.findings.as_mut().map(|(_, findings)| findings);
         let mut both = self.gathering.iter_mut().chain(finished);
-        if let Some(findings) = both.find(|findings| findings.round == survey.round) {
+        if let Some(findings) = both.find(|findings| findings.name == survey.name) {
             findings.add(from, survey);
         }
     }
@@ -97,11 +90,6 @@ impl Stock {
     pub(super) fn found(&self) -> Option<&Findings> {
         self.findings.as_ref().map(|(_, findings)| findings)
     }
-
-    /// How many rounds in a row were abandoned.
-    pub(super) fn failures(&self) -> u32 {
-        self.abandoned.map_or(0, |(_, count)| count)
-    }
 }
 
 #[cfg(test)]
@@ -112,19 +100,19 @@ mod tests {
     fn the_live_bytes_follow_a_load_that_needs_no_cleaning() {
         let findings = Some((Awake::default(), Findings::default()));
         let mut stock = Stock { findings, ..Stock::default() };
-        stock.growth.round_surveyed(70);
+        stock.growth.surveyed(70);
         stock.grown(350);
         assert_eq!(stock.live_bytes(), Some(420));
     }
 
     #[test]
     fn growth_that_comes_with_a_survey_counts_once() {
-        let (mut stock, (round, shards, live)) = (Stock::default(), Default::default());
+        let (mut stock, (name, shards, live)) = (Stock::default(), Default::default());
         stock.grown(130);
-        stock.growth.round_began();
-        stock.surveyed(Incarnation(1), &Survey { round, shards, live, grown: 60, is_guess: false });
+        stock.growth.survey_began();
+        stock.surveyed(Incarnation(1), &Survey { name, shards, live, grown: 60 });
         assert_eq!(stock.growth.live_bytes(), 190);
-        stock.growth.round_surveyed(190);
+        stock.growth.surveyed(190);
         stock.grown(100);
         assert_eq!(stock.growth.live_bytes(), 290);
     }

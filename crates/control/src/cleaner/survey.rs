@@ -3,49 +3,42 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
-use hotshard_map::{Map, Survey};
+use hotshard_map::Survey;
 
 use crate::state::{Kind, State};
 
-/// The sum of one round's surveys.
+/// The sum of the answers to one survey.
 #[derive(Debug, Default)]
 pub(super) struct Findings {
-    pub round: MapVersion,
+    /// The version in which it began.
+    pub name: MapVersion,
     /// By segment id.
     live: Vec<u32>,
     /// By segment id: the steward that reported the most at once, and how much.
     movers: Vec<(u32, Incarnation)>,
     /// The shards that `live_bytes` counts. One that moved is counted again by its heir.
     shards: BTreeSet<ShardId>,
-    /// Those of them that nobody could count.
-    guessed: BTreeSet<ShardId>,
     pub live_bytes: u64,
-    /// The part of that which was in the round's victims.
-    pub moved_bytes: u64,
-    /// How many segments had ever been opened when the round began.
+    /// How many segments had ever been opened when it began.
     pub opened: u64,
 }
 
 impl Findings {
-    /// For the round that has just begun. Only the segments that exist now can be judged by it.
+    /// For the survey that has just begun. Only the segments that exist now can be judged by it.
     pub fn new(state: &State) -> Self {
-        let moved_bytes = state.round.as_ref().map_or(0, |round| round.live_bytes);
         Self {
             opened: state.tally.segments_opened,
-            round: state.map.version,
+            name: state.map.version,
             live: vec![0; state.map.segments.len()],
             movers: vec![Default::default(); state.map.segments.len()],
             shards: BTreeSet::new(),
-            guessed: BTreeSet::new(),
             live_bytes: 0,
-            moved_bytes,
         }
     }
 
     pub fn add(&mut self, from: Incarnation, survey: &Survey) {
         for &(shard, bytes) in &survey.shards {
             self.live_bytes += if self.shards.insert(shard) { bytes } else { 0 };
-            self.guessed.extend(survey.is_guess.then_some(shard));
         }
         for &(id, bytes) in &survey.live {
             if let Some(live) = self.live.get_mut(id.index()) {
@@ -55,35 +48,35 @@ impl Findings {
         }
     }
 
-    /// Whether nearly every shard is in it. With less, full segments would look empty.
-    pub fn complete(&self, state: &State) -> bool {
+    /// How many shards it lacks, and of how many.
+    pub fn missing(&self, state: &State) -> (u64, u64) {
         // Tables that are out of reach count too: their records are as live as any.
         let indexed =
             state.census.count(|kind, homes| kind == Kind::Tables && homes.servers().count() > 0);
-        self.shards.len() as u64 >= indexed - indexed / 16
+        (indexed.saturating_sub(self.shards.len() as u64), indexed)
     }
 
-    /// Whether a shard that was only guessed at could be counted now. No write need show that.
-    pub fn has_needless_guess(&self, map: &Map) -> bool {
-        let mut rows = self.guessed.iter().filter_map(|id| map.shards.get(id.index()));
-        rows.any(|row| !map.hides_records(row))
+    /// Whether nearly every shard is in it. With less, full segments would look empty.
+    pub fn is_usable(&self, state: &State) -> bool {
+        let (missing, all) = self.missing(state);
+        missing <= all / 16
     }
 
     /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
     pub fn mover(&self, id: SegmentId) -> Option<Incarnation> {
-        self.movers.get(id.index()).map(|(_, steward)| *steward)
+        self.movers.get(id.index()).filter(|(bytes, _)| *bytes > 0).map(|(_, steward)| *steward)
     }
 
-    /// What was counted in a segment that is older than the round.
+    /// What was counted in a segment that is older than the survey.
     pub fn seen(&self, id: SegmentId) -> u32 {
         self.live.get(id.index()).copied().unwrap_or(0)
     }
 
-    /// The most that can be live in a sealed segment. One that was sealed after the round began may
-    /// have been written after the survey.
+    /// The most that can be live in a sealed segment. One that was sealed after the survey began may
+    /// have been written after it was counted.
     pub fn live(&self, id: SegmentId, state: &State) -> Option<u32> {
         let live = *self.live.get(id.index())?;
-        (state.sealed_at[id.index()] <= self.round)
+        (state.sealed_at[id.index()] <= self.name)
             .then(|| live.min(state.map.settings.segment_bytes))
     }
 }
@@ -96,12 +89,9 @@ mod tests {
     fn a_shard_that_two_stewards_walk_counts_once() {
         let mut findings = Findings::default();
         for (steward, shards) in [(1, [0, 1]), (2, [1, 2])] {
-            let (round, live) = (findings.round, vec![(SegmentId(0), 200)]);
+            let (name, live) = (findings.name, vec![(SegmentId(0), 200)]);
             let shards = shards.map(|id| (ShardId(id), 100)).into();
-            findings.add(
-                Incarnation(steward),
-                &Survey { round, shards, live, grown: 0, is_guess: false },
-            );
+            findings.add(Incarnation(steward), &Survey { name, shards, live, grown: 0 });
         }
         assert_eq!(findings.live_bytes, 300);
     }

@@ -1,24 +1,24 @@
-//! The choice of a round's victims.
+//! The choice of victims.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_map::{Extent, SegmentState};
 
 use super::marks::Marks;
+use super::supervision::Backlog;
 use super::survey::Findings;
-use crate::command::Step;
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, State};
 
-/// The most victims in a round, which bounds the size of its deltas.
-const MAX_VICTIMS: usize = 4096;
+/// The most victims in a batch or in the queue, which bounds the size of deltas and reports.
+pub(super) const MAX_VICTIMS: usize = 4096;
 /// Victims for space are chosen among this many of the emptiest segments.
 const SHORTLIST: usize = 4 * MAX_VICTIMS;
-/// A segment with no more than this share live is taken even by a round that has enough. Waiting
+/// A segment with no more than this share live is taken even by a batch that has enough. Waiting
 /// could save next to nothing, and beside a stream of dead segments its turn would never come.
 const NEARLY_DEAD: f64 = 1.0 / 64.0;
-/// To even out the stewards' work, a round takes victims that gain down to this share of what its worst
+/// To even out the stewards' work, a batch takes victims that gain down to this share of what its worst
 /// victim would otherwise have gained.
 const LESSER_GAIN: f64 = 0.5;
 
@@ -58,13 +58,24 @@ impl Candidate {
     }
 }
 
-/// The sealed segments that are readable or dead, the cheapest space first. Unless the caller `needs_all`,
-/// those of a large pool that no round would take for space are left out.
+/// The emptiest sealed segments. Until the next survey, no other would be taken for space.
+pub(super) fn shortlist(state: &State, findings: &Findings) -> Vec<SegmentId> {
+    let sealed = state.map.all_segments().filter(|(_, row)| row.state.writer().is_none());
+    let mut all =
+        Vec::from_iter(sealed.filter_map(|(id, _)| Some((findings.live(id, state)?, id))));
+    if all.len() > SHORTLIST {
+        all.select_nth_unstable(SHORTLIST);
+        all.truncate(SHORTLIST);
+    }
+    all.into_iter().map(|(_, id)| id).collect()
+}
+
+/// Those of these segments that are sealed, and readable or dead, the cheapest space first.
 pub(super) fn candidates(
     state: &State,
     findings: Option<&Findings>,
     supply: Supply,
-    needs_all: bool,
+    among: impl Iterator<Item = SegmentId>,
 ) -> Vec<Candidate> {
     let map = &state.map;
     // While one domain has more room than can be paired, a block anywhere else makes a whole pair.
@@ -75,18 +86,11 @@ pub(super) fn candidates(
         None => 0.5,
     };
     let in_site = |replica: &Extent| state.pool.is_in_site(replica, map);
-    let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
-    let live = |id| findings.and_then(|findings| findings.live(id, state));
-    let mut sealed =
-        Vec::from_iter(sealed.map(|(id, _)| (live(id).unwrap_or(map.settings.segment_bytes), id)));
-    if !needs_all && sealed.len() > SHORTLIST {
-        sealed.select_nth_unstable(SHORTLIST);
-        sealed.truncate(SHORTLIST);
-    }
-    let mut all: Vec<Candidate> = sealed
-        .into_iter()
-        .filter_map(|(live, id)| {
-            let row = map.segment(id)?;
+    let mut all: Vec<Candidate> = among
+        .filter_map(|id| {
+            let row = map.segment(id).filter(|row| row.state == SegmentState::Sealed)?;
+            let live = findings.and_then(|findings| findings.live(id, state));
+            let live = live.unwrap_or(map.settings.segment_bytes);
             let homes = Homes::of(&row.replicas);
             let live = f64::from(live) / f64::from(map.settings.segment_bytes);
             let frees =
@@ -107,106 +111,92 @@ pub(super) fn candidates(
     all
 }
 
-/// Keeps each steward's candidates in order, but gives the next turn to the one with the least to move.
-/// A round lasts as long as its busiest steward takes.
-fn in_turns<'a>(all: impl Iterator<Item = &'a Candidate>) -> impl Iterator<Item = &'a Candidate> {
-    let mut moved = BTreeMap::new();
-    let mut all = Vec::from_iter(all.map(|each| {
-        let sum: &mut f64 = moved.entry(each.mover).or_default();
-        *sum += each.live;
-        (*sum, each)
-    }));
-    all.sort_by(|a, b| a.0.total_cmp(&b.0));
-    all.into_iter().map(|(_, each)| each)
-}
-
-/// The victims picked so far. Sizes are in segments.
-#[derive(Debug, Default)]
-pub(super) struct Selection {
-    victims: BTreeMap<SegmentId, MapVersion>,
-    live: f64,
+/// The victims picked so far, beside those in the queue. Sizes are in segments.
+#[derive(Debug)]
+pub(super) struct Selection<'a> {
+    backlog: &'a Backlog,
+    victims: BTreeMap<SegmentId, (MapVersion, f64)>,
+    pub live: f64,
     pub gain: f64,
-    slow: BTreeSet<Incarnation>,
-    /// What is freed even if the round does not wait for those stewards.
-    surely_freed: f64,
 }
 
-impl Selection {
-    /// These stewards get their turns, but the others get enough to do without them.
-    pub fn beside(slow: BTreeSet<Incarnation>) -> Self {
-        Self { slow, ..Self::default() }
+impl<'a> Selection<'a> {
+    pub fn beside(backlog: &'a Backlog) -> Self {
+        Self { backlog, victims: BTreeMap::new(), live: 0.0, gain: 0.0 }
     }
 
-    fn surely_frees(&self, candidate: &Candidate) -> f64 {
-        let is_slow = candidate.mover.is_some_and(|mover| self.slow.contains(&mover));
-        if is_slow { 0.0 } else { candidate.frees }
+    /// Keeps each steward's candidates in order, but gives the next turn to the one with the least to move.
+    /// A laggard gets none.
+    fn in_turns<'b>(&self, all: impl Iterator<Item = &'b Candidate>) -> Vec<&'b Candidate> {
+        let mut moved = self.backlog.by_mover.clone();
+        let prompt = all.filter(|each| !self.backlog.is_laggard(each.mover));
+        let mut all = Vec::from_iter(prompt.map(|each| {
+            let sum: &mut f64 = moved.entry(each.mover).or_default();
+            *sum += each.live;
+            (*sum, each)
+        }));
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        all.into_iter().map(|(_, each)| each).collect()
     }
 
     /// Adds a victim, unless that would take the live bytes over `budget`.
     fn offer(&mut self, candidate: &Candidate, budget: f64) {
         let fits = candidate.is_dead() || self.live + candidate.live <= budget;
-        if fits && !self.is_full() && self.victims.insert(candidate.id, candidate.born).is_none() {
+        let picked = (candidate.born, candidate.live);
+        if fits && !self.is_full() && self.victims.insert(candidate.id, picked).is_none() {
             self.live += candidate.live;
             self.gain += candidate.gain();
-            self.surely_freed += self.surely_frees(candidate);
         }
     }
 
-    /// Takes a batch of the cheapest victims, and all that are nearly dead. With `repair` to do, it
-    /// takes more to make room for that, and leaves it a part of the budget.
-    pub fn pick_for_space(&mut self, all: &[Candidate], marks: Marks, dense: f64, repair: bool) {
-        let (extra, budget) = match repair && marks.free > marks.floor {
-            true => (marks.repair_budget, marks.repair_budget / 2.0),
-            false if repair => (marks.repair_budget, marks.budget),
-            false => (0.0, marks.budget),
-        };
-        let wanted = marks.batch + extra - (marks.free - marks.low).max(0.0);
-        let mut freed = 0.0;
-        let needed = all.iter().take_while(|each| {
-            let is_needed = freed < wanted;
-            freed += self.surely_frees(each);
+    /// Takes the cheapest victims until it has gained what is `wanted`, and all that are nearly dead.
+    pub fn pick_for_space(&mut self, all: &[Candidate], wanted: f64, budget: f64, dense: f64) {
+        let mut gained = 0.0;
+        let prompt = all.iter().filter(|each| !self.backlog.is_laggard(each.mover));
+        let needed = prompt.take_while(|each| {
+            let is_needed = gained < wanted;
+            gained += each.gain();
             is_needed
         });
         let worst = needed.last().map_or(0.0, Candidate::cost);
         let dense = dense.min(1.0 - (1.0 - worst) * LESSER_GAIN);
-        for each in in_turns(all.iter().filter(|each| each.pays(dense))) {
-            // A large pool has enough cheap victims to fill every round, and repair would get no turn.
-            if repair && self.victims.len() >= MAX_VICTIMS / 2 {
+        for each in self.in_turns(all.iter().filter(|each| each.pays(dense))) {
+            // A large pool has enough cheap victims to fill every batch, and repair would get no turn.
+            if self.victims.len() >= MAX_VICTIMS / 2 {
                 break;
             }
-            if self.surely_freed < wanted || each.live <= NEARLY_DEAD {
+            if self.gain < wanted || each.live <= NEARLY_DEAD {
                 self.offer(each, budget);
             }
         }
     }
 
-    /// Repair may use what lies above the floor, and what this round frees besides.
-    pub fn pick_for_repair<'a>(
+    /// Repair may use what lies above the floor, and what this batch frees besides.
+    pub fn pick_for_repair<'b>(
         &mut self,
-        short: impl Iterator<Item = &'a Candidate>,
+        short: impl Iterator<Item = &'b Candidate>,
         marks: Marks,
     ) {
-        for each in in_turns(short) {
+        for each in self.in_turns(short) {
             if each.gain() >= 0.0 || marks.free + self.gain + each.gain() >= marks.floor {
                 self.offer(each, marks.repair_budget);
             }
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.victims.is_empty()
+    pub fn len(&self) -> usize {
+        self.victims.len()
     }
 
     fn is_full(&self) -> bool {
         self.victims.len() >= MAX_VICTIMS
     }
 
-    pub fn into_step(self, state: &State) -> Step {
-        Step::BeginRound {
-            ordinal: state.tally.rounds_begun,
-            victims: self.victims.into_iter().collect(),
-            live_bytes: (self.live * f64::from(state.map.settings.segment_bytes)) as u64,
-        }
+    /// Each with its birth and its live bytes.
+    pub fn into_victims(self, state: &State) -> Vec<(SegmentId, MapVersion, u32)> {
+        let block = f64::from(state.map.settings.segment_bytes);
+        let all = self.victims.into_iter();
+        all.map(|(id, (born, live))| (id, born, (live * block).ceil() as u32)).collect()
     }
 }
 
@@ -228,20 +218,17 @@ mod tests {
         (0..).zip(candidates).map(candidate).collect()
     }
 
-    /// The victims of a round that frees `batch`.
-    fn picked(candidates: &[(u64, f64)], batch: f64) -> Vec<u32> {
-        let all = listed(candidates);
-        let (budget, repair_budget) = (4.0, 3.0);
-        let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch, budget, repair_budget };
-        let mut selection = Selection::default();
-        selection.pick_for_space(&all, marks, 0.9, false);
+    /// The victims of a batch that gains what is `wanted`.
+    fn picked(candidates: &[(u64, f64)], wanted: f64, backlog: &Backlog) -> Vec<u32> {
+        let mut selection = Selection::beside(backlog);
+        selection.pick_for_space(&listed(candidates), wanted, 4.0, 0.9);
         selection.victims.into_keys().map(|id| id.0).collect()
     }
 
     #[test]
     fn a_nearly_dead_segment_is_taken_though_dead_ones_would_do() {
         assert_eq!(
-            picked(&[(1, 0.0), (1, 0.0), (1, 0.0), (1, 0.001), (1, 0.2)], 2.0),
+            picked(&[(1, 0.0), (1, 0.0), (1, 0.0), (1, 0.001), (1, 0.2)], 2.0, &Backlog::default()),
             [0, 1, 2, 3]
         );
     }
@@ -249,18 +236,28 @@ mod tests {
     #[test]
     fn repair_gets_its_turn_in_a_pool_of_the_full_size() {
         let all = listed(&[vec![(1, 0.4); 20_000], vec![(1, 0.7); 20_000]].concat());
-        let (free, floor, low, batch) = (12_000.0, 8800.0, 12_400.0, 5600.0);
-        let marks = Marks { free, floor, low, batch, budget: 6000.0, repair_budget: 4600.0 };
-        let mut selection = Selection::default();
-        selection.pick_for_space(&all, marks, 0.9, true);
+        let marks =
+            Marks { free: 12_000.0, floor: 8800.0, repair_budget: 4600.0, ..Marks::default() };
+        let backlog = Backlog::default();
+        let mut selection = Selection::beside(&backlog);
+        selection.pick_for_space(&all, 5600.0, 2300.0, 0.9);
         selection.pick_for_repair(all[20_000..].iter(), marks);
         assert_eq!(selection.victims.range(SegmentId(20_000)..).count(), MAX_VICTIMS / 2);
     }
 
     #[test]
-    fn stewards_share_a_round_unless_that_gains_much_less() {
+    fn stewards_share_a_batch_unless_that_gains_much_less() {
         let mut all = vec![(1, 0.5); 4];
         all.extend([(2, 0.55), (3, 0.7), (4, 0.8)]);
-        assert_eq!(picked(&all, 4.0), [0, 1, 4, 5]);
+        assert_eq!(picked(&all, 1.7, &Backlog::default()), [0, 1, 4, 5]);
+    }
+
+    #[test]
+    fn a_steward_with_a_backlog_goes_last_and_a_laggard_gets_nothing() {
+        let (all, first) = ([(1, 0.4), (2, 0.5), (2, 0.5)], Incarnation(1));
+        let mut backlog = Backlog { by_mover: [(Some(first), 0.3)].into(), ..Backlog::default() };
+        assert_eq!([0.5, 1.0].map(|wanted| picked(&all, wanted, &backlog)), [vec![1], vec![0, 1]]);
+        backlog.laggards.insert(first);
+        assert_eq!(picked(&all, 9.0, &backlog), [1, 2]);
     }
 }

@@ -116,7 +116,7 @@ impl Leader {
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
                     let Some(each) = self.cleaner.affordable(each, view) else { continue };
-                    let Some(each) = self.cleaner.unless_early(from, each) else { continue };
+                    let Some(each) = Cleaner::unless_known(from, each, view) else { continue };
                     self.cleaner.proposed(&each, view);
                     if is_awaited(&each, view.map) {
                         self.batcher.push_awaited(Step::Proposal(from, each));
@@ -224,7 +224,7 @@ impl Leader {
         if view.state.formed() {
             steps.extend(self.go_on_in_last_rack(view));
             steps.extend(view.second.end(view, &self.reports));
-            self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
+            self.cleaner.decide(view, &self.reports, &self.servers, steps);
             let least = self.cleaner.repair_floor(view, &self.servers);
             self.repairer.decide(view, &self.reports, &self.servers, least, steps);
             self.spreader.decide(view, &self.servers, steps);
@@ -282,11 +282,7 @@ fn patience(proposal: &Proposal, view: View) -> Duration {
                 _ => ROUTINE_GAP,
             }
         }
-        // Only the last steward's report ends a round.
-        Proposal::Cleaned { shards, .. } => match &view.state.round {
-            Some(round) if round.pending.len() > shards.len() => ROUTINE_GAP,
-            _ => Duration::ZERO,
-        },
+        Proposal::Cleaned { .. } => ROUTINE_GAP,
         _ => Duration::ZERO,
     }
 }

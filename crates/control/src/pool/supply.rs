@@ -26,7 +26,7 @@ pub(crate) struct Supply {
     /// The part of the reserve that only stewards' logs get, for deletes and cleaning. No table and no
     /// copy of a tail is taken from it.
     pub kept: u64,
-    /// The part of that which rounds use only a little of at a time, so that deletes have a segment.
+    /// The part of that which cleaning uses only a little of at a time, so that deletes have a segment.
     pub deep: u64,
     /// What freeing room needs. It is only for moving records out of victims, and for deletes that leave
     /// no record. Tombstones and second replicas stop here.
@@ -74,7 +74,7 @@ fn regions(map: &Map, servers: impl Iterator<Item = ServerId>) -> Vec<(Domain, u
 fn reserves(capacity: u64, members: u64) -> (u64, u64) {
     // Every member may need a segment for deletes, and losing a server takes up to a third of what is free.
     // Cleaning may make every member open a segment before it frees any.
-    // And rounds that fit in a small reserve are too short to gain on the writes.
+    // And batches that fit in a small reserve are too short to gain on the writes.
     let deep = (4 + members).max(24).min(capacity / 12).max(2);
     let working = (8 + members + capacity / 100).min(capacity / 5).max(2);
     (deep, deep + working)

@@ -22,8 +22,8 @@ use copiers::Copiers;
 /// A server that is merely down may come back with its replicas, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 
-/// Cleaning gives room a round at a time. If twins took it all at once, a burst of copying would follow each round,
-/// and the next one would have to hurry. So one is under way for this many blocks that they may take, and at least a few.
+/// If twins took all room as soon as it is free, copying would come in bursts, and cleaning would
+/// have to hurry. So one is under way for this many blocks that they may take, and at least a few.
 const BLOCKS_FOR_TWIN: u64 = 8;
 const FEW_TWINS: usize = 4;
 

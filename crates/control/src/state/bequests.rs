@@ -32,9 +32,9 @@ impl State {
         let is_unchanged = self.map.stranded(id).is_some_and(|it| it.unchanged_since.is_some());
         let is_sole = is_unchanged && row.tables.are_lost();
         let kind = if is_sole { BequestKind::Sole } else { BequestKind::Late };
-        // The heir may have told this round that nothing points at its victims.
-        if let Some(round) = self.map.globals.round.filter(|_| row.tables.are_lost()) {
-            self.abandon_round(round);
+        // The heir may have said that nothing points at the victims.
+        if row.tables.are_lost() {
+            self.withdraw_victims();
         }
         self.begin_bequest(id, Bequest { giver, kind });
     }

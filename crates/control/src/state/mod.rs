@@ -24,6 +24,7 @@ mod starts;
 mod tests;
 mod twins;
 mod upgrade;
+mod victims;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -40,10 +41,10 @@ use crate::pool::{Crew, Pool, Supply};
 pub(crate) use berths::rack_domain;
 pub(crate) use census::{Census, Homes, Kind};
 use drained::Drained;
-pub(crate) use segments::Round;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
 use stale::Keeping;
+pub(crate) use victims::Victim;
 
 /// What the log's entries add up to. A snapshot is [`State::encode`] of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +62,7 @@ pub struct State {
     /// By segment id: the version that last sealed it.
     pub(crate) sealed_at: Vec<MapVersion>,
     keeping: Keeping,
-    pub(crate) round: Option<Round>,
+    pub(crate) victims: BTreeMap<SegmentId, Victim>,
     pub(crate) tally: Tally,
     pub(crate) drained: Drained,
     pub(crate) crew: Crew,
@@ -120,8 +121,9 @@ impl Holding {
 pub(crate) struct Tally {
     pub moves: u64,
     pub evictions: u64,
-    pub rounds_begun: u64,
-    pub rounds_finished: u64,
+    /// Batches of victims that were queued, and surveys that were finished.
+    pub batches: u64,
+    pub surveys: u64,
     pub segments_opened: u64,
     pub segments_sealed: u64,
     pub segments_cleaned: u64,
@@ -137,6 +139,7 @@ struct Effects {
     regroups: bool,
     /// A server has come, gone or been labelled.
     redeals: bool,
+    dealings: victims::Dealings,
 }
 
 impl State {
@@ -157,8 +160,8 @@ impl State {
         for step in command.steps {
             self.step(step, &command.hints);
             self.follow_servers();
+            self.free_victims();
         }
-        self.finish_round();
         self.review_uncleaned();
         self.drop_useless_twins();
         self.release_kept();
@@ -221,11 +224,14 @@ impl State {
                 self.map.globals.space = to
             }
             Step::Space { .. } => {}
-            Step::BeginRound { ordinal, victims, live_bytes } => {
-                self.begin_round(ordinal, &victims, live_bytes);
+            Step::Queue { ordinal, victims, lasts_millis } => {
+                self.queue_victims(ordinal, &victims, lasts_millis);
             }
             Step::Forfeit { ordinal, damaged } => self.forfeit(ordinal, &damaged),
-            Step::AbandonRound(round) => self.abandon_round(round),
+            Step::Withdraw { ordinal } if ordinal == self.tally.batches => self.withdraw_victims(),
+            Step::Withdraw { .. } => {}
+            Step::BeginSurvey { is_exact } => self.begin_survey(is_exact),
+            Step::EndSurvey { name, is_finished } => self.end_survey(name, is_finished),
             Step::Watch { address, watched, revision } => self.watch(address, watched, revision),
             Step::AddServer { address, incarnation, region_bytes } => {
                 self.add_server(address, incarnation, region_bytes);
@@ -299,10 +305,7 @@ impl State {
             }
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
             Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
-            Proposal::Cleaned { round, shards } => self.cleaned(from, round, &shards),
-            Proposal::Emptied { round, shards, victims } => {
-                self.emptied(from, round, &shards, &victims);
-            }
+            Proposal::Cleaned { as_of, victims } => self.cleaned(from, as_of, &victims),
             Proposal::Copied { twins } => self.adopt_twins(&twins),
             Proposal::Flawed { segment, begun } => self.flawed(segment, begun),
             Proposal::Floor(version) => self.raise_floor(version),
@@ -328,7 +331,7 @@ impl State {
             Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Needed { server, place } => self.needed(server, place),
             Proposal::Renewed { shards } => self.renewed(from, &shards),
-            Proposal::Spare { round, segment } => self.spare(round, segment),
+            Proposal::Spare { as_of, segment } => self.spare(as_of, segment),
             Proposal::Unused { evicted, attempt, segments } => {
                 self.retire_unused(from, evicted, attempt, &segments);
             }
@@ -412,6 +415,9 @@ impl State {
             if holding.shards() == 0 {
                 self.holdings.remove(&old.placement.steward);
             }
+        }
+        if let Some(old) = old.map(victims::tenancy).filter(|old| old.0 != row.placement.steward) {
+            self.pass_debts_on(old, row.placement.steward);
         }
         self.note_start(&row);
         self.change(Change::Shard(id, row));

@@ -41,14 +41,14 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             Proposal::Floor(MapVersion(map.version.0.saturating_sub(b as u64 % 3))),
         ),
         7..=9 => Step::Settle(MapVersion(map.version.0.saturating_sub(b as u64 % 3))),
-        10 => Step::BeginRound {
-            ordinal: state.tally.rounds_begun,
-            victims: segments(),
-            live_bytes: 0,
+        10 => Step::Queue {
+            ordinal: state.tally.batches,
+            victims: Vec::into_iter(segments()).map(|(id, born)| (id, born, 0)).collect(),
+            lasts_millis: 0,
         },
-        11 if b < 4 => Step::Forfeit { ordinal: state.tally.rounds_begun, damaged: segments() },
+        11 if b < 4 => Step::Forfeit { ordinal: state.tally.batches, damaged: segments() },
         11 if b < 8 => Step::Favour { server: server?, turns: c as u64 },
-        11 if b < 16 => Step::AbandonRound(map.globals.round?),
+        11 if b < 16 => Step::Withdraw { ordinal: state.tally.batches },
         11 | 12 => {
             let up = !map.servers[&server?].up || b < 32;
             Step::ServerUp { server: server?, since: state.pool.arenas[&server?].since, up }
@@ -95,15 +95,13 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             Step::Proposal(member?, if b < 16 { Proposal::Drain } else { Proposal::Depart })
         }
         27 if b < 48 => {
-            let segment = pick(state.round.as_ref()?.victims.iter().copied(), c)?;
-            Step::Proposal(member?, Proposal::Spare { round: map.globals.round?, segment })
+            let segment = pick(state.victims.keys().copied(), c)?;
+            Step::Proposal(member?, Proposal::Spare { as_of: map.version, segment })
         }
         27 if b < 56 => {
-            let mut victims = state.round.as_ref()?.victims.clone();
-            victims.retain(|id| c >> (id.0 % 6) & 1 == 1);
-            victims.sort_unstable();
-            let (round, shards) = (map.globals.round?, (0..SHARDS).map(ShardId).collect());
-            Step::Proposal(member?, Proposal::Emptied { round, shards, victims })
+            let victims = state.victims.keys().copied().filter(|id| c >> (id.0 % 6) & 1 == 1);
+            let as_of = MapVersion(map.version.0.saturating_sub(b as u64 % 8));
+            Step::Proposal(member?, Proposal::Cleaned { as_of, victims: victims.collect() })
         }
         29 | 30 if c < 40 => {
             let behind = map.all_shards().filter(|(_, row)| !row.tables.stale.is_empty());
@@ -129,8 +127,8 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
                 0 => Proposal::Draft { shard, epoch: *epoch, buckets: c as u32 % 24 },
                 1 => Proposal::Reshape { shard, epoch: *epoch, placement: wanted, adopt },
                 _ => Proposal::Cleaned {
-                    round: map.globals.round?,
-                    shards: (0..SHARDS + 1).map(ShardId).collect(),
+                    as_of: map.version,
+                    victims: state.victims.keys().copied().collect(),
                 },
             };
             Step::Proposal(placement.steward, proposal)
@@ -313,7 +311,8 @@ fn check_rows(old: &Map, state: &State) {
             SegmentState::Open(by) => map.members.contains_key(&by) || !map.recoveries[&by].done,
             SegmentState::Pinned(evicted) => map.recoveries[&evicted].room.contains(&id),
             SegmentState::Victim | SegmentState::Forfeit =>
-                state.round.as_ref().is_some_and(|round| round.victims.contains(&id)),
+                state.victims[&id].debtors().len() > 0
+                    && state.victims[&id].debtors().all(|it| state.holding(it).shards() > 0),
             SegmentState::Sealed => true,
             SegmentState::Kept(_) =>
                 oldest_stale.is_some_and(|at| at <= state.sealed_at[id.index()]),

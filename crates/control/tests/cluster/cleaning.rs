@@ -14,6 +14,10 @@ pub fn filled(shape: &Shape, percent: u64) -> Cluster {
     cluster
 }
 
+pub fn has_victims(cluster: &Cluster) -> bool {
+    cluster.map().all_segments().any(|(_, row)| row.state.is_victim())
+}
+
 fn tiny() -> Shape {
     Shape { nodes: 3, segments_per_server: 32, ..Shape::default() }
 }
@@ -154,7 +158,7 @@ fn repair_waits_for_a_server_that_is_merely_down_and_frees_its_rows() {
 }
 
 #[test]
-fn lost_segments_keep_their_rows_and_hold_up_no_round() {
+fn lost_segments_keep_their_rows_and_hold_up_no_cleaning() {
     let mut cluster = filled(&Shape { servers: 5, ..Shape::default() }, 30);
     cluster.world.servers[0].incarnation += 100;
     cluster.nodes.iter_mut().for_each(|node| node.copies_nothing = true);
@@ -170,9 +174,9 @@ fn lost_segments_keep_their_rows_and_hold_up_no_round() {
     cluster.within(ms(5000), |c| c.status().healthy);
 }
 
-/// Most stewards hold a round up until it is abandoned, and then any that they have a part in.
+/// Most stewards hold the queue up until it is withdrawn, and then any batch that they have a part in.
 #[test]
-fn the_victims_that_an_abandoned_round_emptied_are_freed_before_more_is_moved() {
+fn the_victims_that_were_emptied_before_a_withdrawal_are_freed_before_more_is_moved() {
     let mut cluster = filled(&Shape::default(), 60);
     cluster.world.records.put_rate = 200.0;
     cluster.within(ms(60_000), |c| c.world.records.moved > 500);
@@ -190,14 +194,13 @@ fn the_victims_that_an_abandoned_round_emptied_are_freed_before_more_is_moved() 
 }
 
 /// For how long steady overwrites find no room in a pool that is 60% live, if for `span` one steward of ten
-/// needs at least 10 s for its part in any round.
+/// needs at least 10 s for whatever it has in the queue.
 fn shortage_behind_a_steward(span: Duration) -> Duration {
     let shape = Shape { nodes: 10, segments_per_server: 400, ..Shape::default() };
     let mut cluster = filled(&shape, 60);
     cluster.world.records.put_rate = 40.0;
     cluster.run(ms(60_000));
-    cluster.within(ms(20_000), |c| c.map().globals.round.is_none());
-    cluster.within(ms(20_000), |c| c.map().all_segments().any(|(_, row)| row.state.is_victim()));
+    cluster.within(ms(20_000), |c| has_victims(c));
     assert_eq!(cluster.world.records.held, 0);
 
     let mut shortage = Duration::ZERO;
@@ -214,12 +217,12 @@ fn shortage_behind_a_steward(span: Duration) -> Duration {
 }
 
 #[test]
-fn room_never_runs_out_in_a_round_with_no_slow_steward() {
+fn room_never_runs_out_with_no_slow_steward() {
     assert_eq!(shortage_behind_a_steward(Duration::ZERO), Duration::ZERO);
 }
 
 #[test]
-fn room_never_runs_out_in_a_round_with_one_slow_steward() {
+fn room_never_runs_out_with_one_slow_steward() {
     assert_eq!(shortage_behind_a_steward(ms(10_100)), Duration::ZERO);
 }
 
@@ -295,7 +298,7 @@ fn large_tables_are_repaired_in_an_idle_pool_under_a_new_leader() {
     assert_eq!(cluster.status().rounds, rounds);
 }
 
-/// Puts stop while the server is away, and repair then uses what the rounds free.
+/// Puts stop while the server is away, and repair then uses what cleaning frees.
 #[test]
 fn a_pool_that_holds_its_data_is_never_full_after_a_short_fault() {
     for seed in 1..=8 {
@@ -349,7 +352,7 @@ fn status_warns_while_the_pool_could_not_take_the_loss_of_a_server() {
     cluster.within(ms(3000), warns);
     assert!(cluster.status().healthy && cluster.status().room_after_loss_bytes < Some(0));
 
-    cluster.within(ms(10_000), |c| c.map().globals.round.is_none());
+    cluster.within(ms(10_000), |c| c.map().globals.cleaning.survey.is_none());
     cluster.world.records.homes.truncate(64 * 40);
     cluster.world.records.put_rate = 1.0;
     cluster.within(ms(35_000), |c| !warns(c));
@@ -487,25 +490,28 @@ fn each_side_of_a_large_pool_has_a_replica_of_nearly_every_segment() {
 }
 
 #[test]
-fn a_round_waits_for_a_search_as_long_as_that_advances() {
-    for (advances, finished) in [(20_000, 1), (10_000, 0)] {
+fn the_queue_waits_for_a_search_as_long_as_that_advances() {
+    for (advances, is_finished) in [(20_000, true), (10_000, false)] {
         let mut cluster = filled(&Shape::default(), 60);
-        cluster.within(ms(9000), |c| c.map().globals.round.is_none());
+        cluster.within(ms(9000), |c| !has_victims(c));
         cluster.nodes.iter_mut().for_each(|node| node.searches(ms(20_000), ms(advances)));
         cluster.world.records.put_rate = 200.0;
-        cluster.within(ms(30_000), |c| c.map().globals.round.is_some());
-        let (round, before) = (cluster.map().globals.round, cluster.status().rounds);
+        cluster.within(ms(30_000), |c| has_victims(c));
+        let state =
+            |c: &mut Cluster| (c.status().segments_cleaned, c.map().globals.cleaning.withdrawn);
+        let before = state(&mut cluster);
         cluster.run(ms(advances - 100));
-        assert_eq!(cluster.map().globals.round, round, "it was abandoned amid the search");
-        cluster.within(ms(6000), |c| c.map().globals.round != round);
-        assert_eq!(cluster.status().rounds - before, finished);
+        assert_eq!(state(&mut cluster), before, "it was withdrawn amid the search");
+        cluster.within(ms(6000), |c| state(c) != before);
+        let (cleaned, withdrawn) = state(&mut cluster);
+        assert_eq!((cleaned > before.0, withdrawn == before.1), (is_finished, is_finished));
     }
 }
 
-/// No walk can end, so the round is given up with its surveys missing. If those passed for complete,
-/// every segment would look dead, and the next round would take victims that it has no room to move.
+/// No pass can end, so the survey is given up with answers missing. If it passed for complete,
+/// every segment would look dead, and the next batch would have victims that there is no room to move.
 #[test]
-fn a_round_with_every_server_down_does_not_make_live_segments_look_dead() {
+fn a_survey_with_every_server_down_does_not_make_live_segments_look_dead() {
     let mut given_up = 0;
     for seed in 1..=10 {
         let mut cluster = filled(&Shape { seed, ..Shape::default() }, 60);
@@ -513,11 +519,11 @@ fn a_round_with_every_server_down_does_not_make_live_segments_look_dead() {
         cluster.run(ms(10_000));
         cluster.world.servers.iter_mut().for_each(|server| server.answers = false);
         cluster.within(ms(3000), |c| c.map().servers.values().all(|server| !server.up));
-        let finished = cluster.status().rounds;
-        let was_running = cluster.map().globals.round.is_some();
-        cluster.within(ms(30_000), |c| c.map().globals.round.is_none());
+        let withdrawn = cluster.map().globals.cleaning.withdrawn;
+        cluster
+            .within(ms(30_000), |c| !has_victims(c) && c.map().globals.cleaning.survey.is_none());
         cluster.run(ms(100));
-        given_up += u32::from(was_running && cluster.status().rounds == finished);
+        given_up += u32::from(cluster.map().globals.cleaning.withdrawn > withdrawn);
 
         let live = cluster.world.records.stored() as u64 * u64::from(RECORD_BYTES);
         let believed = cluster.status().live_bytes;
@@ -526,7 +532,7 @@ fn a_round_with_every_server_down_does_not_make_live_segments_look_dead() {
             "{believed:?} of {live}, seed {seed}"
         );
     }
-    assert!(given_up > 0, "no round outlasted the servers");
+    assert!(given_up > 0, "no victim outlasted the servers");
 }
 
 /// Loads a pool a segment at a time until `enough`, with time for a survey after each.

@@ -51,15 +51,16 @@ fn members_that_all_hold_up_a_barrier_are_evicted() {
 }
 
 #[test]
-fn a_round_that_is_stuck_is_abandoned() {
+fn a_queue_that_is_stuck_is_withdrawn() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.load(90);
     cluster.nodes.iter_mut().for_each(Node::cannot_move);
     cluster.world.records.put_rate = 200.0;
     cluster.within(ms(9000), |c| c.map().all_segments().any(|(_, row)| row.state.is_victim()));
     cluster.world.records.put_rate = 0.0;
-    let round = cluster.map().globals.round;
-    let lasted = amid_elections(&mut cluster, ms(8000), |c| c.map().globals.round != round);
+    let withdrawn = cluster.map().globals.cleaning.withdrawn;
+    let lasted =
+        amid_elections(&mut cluster, ms(8000), |c| c.map().globals.cleaning.withdrawn != withdrawn);
     assert!(lasted >= ms(5000), "{lasted:?}");
 }
 

@@ -139,14 +139,12 @@ impl Life {
     }
 
     fn go_on_with_survey(&mut self) {
-        let (round, left) = &mut self.unsurveyed;
+        let (name, left) = &mut self.unsurveyed;
         let count = Survey::RATE as f64 * STEP.as_secs_f64() / self.node.map.members.len() as f64;
         let live = Vec::from_iter(left.take(count as usize).map(|id| (SegmentId(id), 0)));
         let Some(me) = self.node.id.filter(|_| !live.is_empty()) else { return };
-        let part = ToCoordinator::Survey(
-            me,
-            Survey { round: *round, shards: Vec::new(), live, grown: 0, is_guess: false },
-        );
+        let part =
+            ToCoordinator::Survey(me, Survey { name: *name, shards: Vec::new(), live, grown: 0 });
         self.links.iter_mut().for_each(|link| _ = link.take_if(|link| link.send(&part).is_err()));
     }
 
@@ -163,7 +161,7 @@ impl Life {
                 report.hot_keys = vec![hot; HOT_KEYS];
             }
             ToCoordinator::Survey(_, survey) => {
-                self.unsurveyed = (survey.round, 0..map.segments.len() as u32);
+                self.unsurveyed = (survey.name, 0..map.segments.len() as u32);
             }
             // A real node seals a segment some time after it has asked for the next.
             ToCoordinator::Propose(_, proposals) => {

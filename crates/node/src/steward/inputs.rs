@@ -104,7 +104,7 @@ impl Steward {
         slots: &[Slot],
     ) {
         if let Some(shard) = self.shards.get_mut(id) {
-            shard.supplied(ctx, giver.incarnation, page, slots);
+            shard.supplied(ctx, &self.cleaner.victims, giver.incarnation, page, slots);
             self.writes.queues.retry_soon();
         }
     }
@@ -133,6 +133,7 @@ impl Steward {
     /// Follows one shard's row in the map.
     pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
         let mut was_here = self.shards.get(id).is_some();
+        let was_elsewhere = !was_here;
         let kept = (&mut self.bequests, &mut self.writes.ids.moved);
         if self.reshaper.follow(ctx, &mut self.shards, kept, id) {
             self.writes.queues.forget(id);
@@ -140,7 +141,8 @@ impl Steward {
             ctx.cutoff.lose(id);
             was_here = false;
         }
-        if !was_here && self.shards.get(id).is_some() {
+        if let Some(shard) = self.shards.get_mut(id).filter(|_| !was_here) {
+            self.cleaner.welcome(shard, was_elsewhere.then_some(ctx.map.version));
             ctx.cutoff.inherit(id);
         }
         if self.shards.get(id).is_some() {
@@ -209,8 +211,8 @@ impl Steward {
         self.resume(ctx, id, fresh);
     }
 
-    /// A record that only an absent server has must not hold up a cleaning round. So the victims that
-    /// its key queue points at leave the round, and then its upkeep is left to the reaper's next walk.
+    /// A record that only an absent server has must not hold up cleaning. So the victims that
+    /// its key queue points at leave their queue, and then its upkeep is left to the reaper's next walk.
     #[cold]
     fn put_off_upkeep(&mut self, ctx: &Context, id: QueueId) {
         let Self { shards, cleaner, writes, .. } = self;
@@ -362,7 +364,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_that_only_an_absent_server_has_holds_up_no_round() {
+    fn a_record_that_only_an_absent_server_has_holds_up_no_cleaning() {
         let (id, segment) = (ShardId(0), SegmentId(0));
         let replicas = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 });
         let slot = Slot::in_batch(7, 0, 64, true).placed(segment, 0);

@@ -32,7 +32,7 @@ pub fn overwrites_with_little_memory(seed: u64) -> Plan {
 }
 
 #[test]
-fn a_steward_walks_an_index_once_however_many_rounds_there_are() {
+fn a_steward_walks_an_index_once_however_many_passes_there_are() {
     for policy in [Policy::Static, Policy::Pooled] {
         let tally = assert_passes(1, |seed| {
             let mut plan = overwrites(seed);
@@ -72,6 +72,21 @@ pub fn one_slow_steward(seed: u64) -> Plan {
 }
 
 #[test]
-fn a_round_ends_without_the_victims_that_a_slow_steward_still_needs() {
-    assert_reaches(&["rounds ended early"], 1, one_slow_steward);
+fn a_victim_is_freed_before_older_ones_that_a_slow_steward_still_needs() {
+    assert_reaches(&["victims freed out of turn"], 1, one_slow_steward);
+}
+
+/// Shards move faster than a pass over the victims ends.
+pub fn restless_shards(seed: u64) -> Plan {
+    let mut plan = overwrites(seed);
+    let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = Vec::from_iter((1000..5000).step_by(25).map(|ms| at(ms, Who::AnyNode, &moved)));
+    plan
+}
+
+#[test]
+fn victims_are_freed_while_shards_never_stop_moving() {
+    let [calm, restless] =
+        [overwrites, restless_shards].map(|script| assert_passes(2, script).counts);
+    assert!(restless["segments freed"] * 2 > calm["segments freed"], "{restless:#?}");
 }

@@ -201,7 +201,7 @@ fn puts_do_not_take_the_room_that_a_new_server_brings_for_repair() {
 /// Wrong findings seldom do harm here, so a test of the coordinators' cleaning guards against them.
 #[test]
 fn a_survey_of_no_table_does_not_pass_for_complete() {
-    assert_reaches(&["rounds with every server down"], 8, |seed| {
+    assert_reaches(&["surveys with every server down"], 8, |seed| {
         let mut plan = overfull(seed);
         plan.load.delete_percent = 20;
         let acts = [0, 1, 2].map(|s| (0, server(s), Fault::Pause(1200 * MILLI)));

@@ -235,7 +235,9 @@ rules! {
     count_published: CountPublished, overwrites;
     move_if_unchanged: MoveIfUnchanged, overwrites;
     walk_for_unlisted: WalkForUnlisted, overwrites_with_little_memory;
-    emptied_if_uncounted: EmptiedIfUncounted, crate::cleaning::one_slow_steward;
+    cleaned_in_tables: CleanedInTables, overwrites;
+    heir_owes_victims: HeirOwesVictims, crate::cleaning::restless_shards;
+    cleaned_as_of_map: CleanedAsOfMap, crate::cleaning::restless_shards;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
     end_after_fence: EndAfterFence, crate::damaged_logs::blank_after_reading_ahead;

@@ -17,7 +17,7 @@ use serde::Deserialize;
 
 use crate::Policy;
 use crate::pool::{Crew, Pool};
-use crate::state::{self, Census, Drained, Effects, Holding, Keeping, Roster, Round, Tally};
+use crate::state::{self, Census, Drained, Effects, Holding, Keeping, Roster, Tally};
 
 pub(super) fn decode(bytes: &[u8]) -> postcard::Result<state::State> {
     let (first, rest) = postcard::take_from_bytes(bytes)?;
@@ -46,7 +46,7 @@ struct Snapshot {
     holdings: BTreeMap<Incarnation, Holding>,
     sealed_at: Vec<MapVersion>,
     keeping: Keeping,
-    round: Option<Round>,
+    round: Option<(Vec<SegmentId>, u64, Vec<ShardId>)>,
     tally: Tally,
 }
 
@@ -108,7 +108,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         holdings: old.holdings,
         sealed_at: old.sealed_at,
         keeping: old.keeping,
-        round: old.round,
+        victims: Default::default(),
         tally: old.tally,
         drained: appended.drained,
         crew: appended.crew,
@@ -146,7 +146,7 @@ impl From<Globals> for today::Globals {
             space: old.space,
             headroom: old.headroom,
             twins_begun: 0,
-            round: old.round,
+            cleaning: Default::default(),
             rules: Rules::UpToV0_3,
             scarce: false,
         }

@@ -114,7 +114,7 @@ impl From<Globals> for today::Globals {
             space: old.space,
             headroom: old.headroom,
             twins_begun: old.twins_begun,
-            round: old.round,
+            cleaning: Default::default(),
             rules: old.rules,
             scarce: false,
         }

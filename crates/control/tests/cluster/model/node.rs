@@ -78,15 +78,15 @@ impl Node {
         self.steward.is_stuck = true;
     }
 
-    /// From now on its share of a cleaning round begins with a search, which may get stuck before its end.
+    /// From now on each of its passes over victims begins with a search, which may get stuck before its end.
     pub fn searches(&mut self, takes: Duration, advances: Duration) {
         let steps = |time: Duration| time.div_duration_f64(super::STEP) as u32;
         self.steward.search = (steps(takes), steps(advances));
     }
 
-    /// From now on its share of a cleaning round takes at least this long.
+    /// From now on it needs at least this long for what it has in the queue of victims.
     pub fn cleans_in(&mut self, least: Duration) {
-        self.steward.shortest_walk = least;
+        self.steward.slowness = least;
     }
 
     pub fn has_log(&self) -> bool {

@@ -334,11 +334,7 @@ impl Inventory {
         self.victims.iter().for_each(|id| self.accounts[id.index()].is_victim = false);
         victims.iter().for_each(|id| self.accounts[id.index()].is_victim = true);
         self.victims = victims;
-        self.used_in_victims().all(|(_, zone)| zone.list.is_some())
-    }
-
-    pub fn is_victim(&self, segment: SegmentId) -> bool {
-        self.accounts.get(segment.index()).is_some_and(|account| account.is_victim)
+        self.used_in(&self.victims).all(|(_, zone)| zone.list.is_some())
     }
 
     fn used_zones(&self, segment: SegmentId) -> impl Iterator<Item = (ZoneId, &Zone)> {
@@ -347,23 +343,23 @@ impl Inventory {
         zones.filter(|(_, zone)| !zone.is_empty()).map(move |(nth, zone)| ((segment, nth), zone))
     }
 
-    fn used_in_victims(&self) -> impl Iterator<Item = (ZoneId, &Zone)> {
-        self.victims.iter().flat_map(|&id| self.used_zones(id))
+    fn used_in(&self, segments: &[SegmentId]) -> impl Iterator<Item = (ZoneId, &Zone)> {
+        segments.iter().flat_map(|&id| self.used_zones(id))
     }
 
-    /// The victims' zones that have a list, those of the emptiest victim last.
-    pub fn zones_to_empty(&mut self) -> Vec<ZoneId> {
+    /// The zones of these victims that have a list, those of the emptiest last.
+    pub fn zones_to_empty(&mut self, victims: &[SegmentId]) -> Vec<ZoneId> {
         self.take_in_notes();
-        let listed = self.used_in_victims().filter(|(_, zone)| zone.list.is_some());
+        let listed = self.used_in(victims).filter(|(_, zone)| zone.list.is_some());
         let mut zones = Vec::from_iter(listed.map(|(id, _)| id));
         zones.sort_by_key(|(id, _)| std::cmp::Reverse(self.accounts[id.index()].sums.live));
         zones
     }
 
-    /// How many records the victims' lists have, and how many bytes are live in the victims.
-    pub fn left_in_victims(&mut self) -> (u64, u64) {
+    /// How many records the lists of these victims have, and how many bytes are live in them.
+    pub fn left_in(&mut self, victims: &[SegmentId]) -> (u64, u64) {
         self.take_in_notes();
-        self.used_in_victims().fold((0, 0), |(records, bytes), (_, zone)| {
+        self.used_in(victims).fold((0, 0), |(records, bytes), (_, zone)| {
             let listed = |list: &List| list.entries.len().saturating_sub(list.dead.len()) as u64;
             (records + zone.list.as_ref().map_or(0, listed), bytes + zone.sums().live)
         })
@@ -389,9 +385,9 @@ impl Inventory {
         items
     }
 
-    pub fn has_none_in(&mut self, segment: SegmentId) -> bool {
+    pub fn live_in(&mut self, segment: SegmentId) -> u64 {
         self.take_in_notes();
-        self.used_zones(segment).next().is_none()
+        self.accounts.get(segment.index()).map_or(0, |account| account.sums.live)
     }
 
     pub fn live_bytes(&mut self) -> u64 {
@@ -399,12 +395,10 @@ impl Inventory {
         self.sums.live
     }
 
-    /// The live bytes of each segment from this one on, in the order of their ids.
-    pub fn live(&mut self, from: SegmentId) -> impl ExactSizeIterator<Item = u32> {
+    /// The live bytes of each segment, in the order of their ids.
+    pub fn live(&mut self) -> impl ExactSizeIterator<Item = u32> {
         self.take_in_notes();
-        self.accounts[from.index()..]
-            .iter()
-            .map(|account| account.sums.live.try_into().unwrap_or(u32::MAX))
+        self.accounts.iter().map(|account| account.sums.live.try_into().unwrap_or(u32::MAX))
     }
 
     /// Drops the lists of the densest segments if it takes more memory than this, and then up to a sixteenth more.
@@ -453,7 +447,7 @@ mod tests {
 
     fn take(inventory: &mut Inventory, segment: u32) -> Option<Vec<Item>> {
         inventory.set_victims(vec![SegmentId(segment)]).then(|| {
-            let zones = inventory.zones_to_empty().into_iter();
+            let zones = inventory.zones_to_empty(&[SegmentId(segment)]).into_iter();
             zones.flat_map(|id| inventory.items(id, |_| true, MAX_SEGMENT_BYTES)).collect()
         })
     }
@@ -472,7 +466,7 @@ mod tests {
     }
 
     #[test]
-    fn a_victim_keeps_its_list_through_its_round_and_for_the_next() {
+    fn a_victim_keeps_its_list_through_its_pass_and_for_the_next() {
         let mut inventory = Inventory::default();
         inventory.add(item(0, 1), 100);
         inventory.set_victims(vec![SegmentId(0)]);
@@ -492,9 +486,9 @@ mod tests {
         [stays, leaves].into_iter().for_each(|item| inventory.add(item, bytes(item)));
         inventory.set_victims(vec![stays.segment]);
         assert_eq!(inventory.items(stays.zone(), |id| id == stays.of.shard(), 1 << 20), [stays]);
-        assert!(!inventory.has_none_in(stays.segment));
+        assert_eq!(inventory.live_in(stays.segment), bytes(stays).into());
         inventory.remove(stays, bytes(stays));
-        assert!(inventory.has_none_in(stays.segment));
+        assert_eq!(inventory.live_in(stays.segment), 0);
     }
 
     #[test]
@@ -541,7 +535,7 @@ mod tests {
                 prop_assert!(inventory.bytes() <= most || inventory.sums.listed == 0);
             }
             let live: u32 = twin.iter().map(|item| item.size).sum();
-            prop_assert_eq!((inventory.live(SegmentId(0)).sum::<u32>(), inventory.live_bytes()), (live, live.into()));
+            prop_assert_eq!((inventory.live().sum::<u32>(), inventory.live_bytes()), (live, live.into()));
             for segment in 0..3 {
                 let own = twin.iter().filter(|item| item.segment.0 == segment);
                 prop_assert!(take(&mut inventory, segment).is_none_or(|list| list.iter().eq(own)));

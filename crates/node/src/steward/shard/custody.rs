@@ -19,11 +19,12 @@ use super::reconcile::version_of_lost;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::upkeep::victims::Victims;
 
 /// The most shards that have a claim under way. Each claims one page at a time.
 const CLAIMS_AT_ONCE: usize = 8;
-/// For how long the records of an evicted steward's lost index are kept, in case it joins again. No cleaning
-/// round ends meanwhile, so this cannot be long.
+/// For how long the records of an evicted steward's lost index are kept, in case it joins again. No victim
+/// is freed meanwhile, so this cannot be long.
 const REJOINING: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -143,17 +144,19 @@ impl ShardState {
     }
 
     /// Whether a supplied slot's segment is freed or may be at any moment. A recovery may have pointed the tables at
-    /// a copy of its record, so that a round which went by those has found nothing there.
-    fn comes_too_late(&self, ctx: &Context, slot: Slot) -> bool {
+    /// a copy of its record, so that a pass which went by those has found nothing there.
+    fn comes_too_late(&self, ctx: &Context, victims: &Victims, slot: Slot) -> bool {
         let segment = slot.segment();
         !(slot.is_empty() || slot.is_lost())
-            && (ctx.map.segment(segment).is_none() || self.cleaning.has_let_go(ctx, segment))
+            && (ctx.map.segment(segment).is_none()
+                || self.cleaning.has_let_go(ctx, victims, segment))
     }
 
     /// Takes in a giver's answer to a claim.
     pub fn supplied(
         &mut self,
         ctx: &mut Context,
+        victims: &Victims,
         giver: Incarnation,
         (epoch, page): (Epoch, u32),
         slots: &[Slot],
@@ -172,7 +175,7 @@ impl ShardState {
             let positions = shape.positions(bucket..bucket + 1);
             for (position, &slot) in positions.zip(slots) {
                 let lost = || shape.lost_at(position).with_version(version_of_lost(ctx, self.id));
-                let slot = if self.comes_too_late(ctx, slot) { lost() } else { slot };
+                let slot = if self.comes_too_late(ctx, victims, slot) { lost() } else { slot };
                 self.index.set(position, slot);
             }
         }
@@ -255,8 +258,9 @@ mod tests {
             let row = Segment { born: MapVersion(0), replicas: Default::default(), state };
             ctx.map.change(Change::Segment(SegmentId(nth), Some(row)));
         }
-        (ctx.map.globals.round, ctx.map.settings.segment_bytes) = (Some(MapVersion(1)), 1 << 20);
+        (ctx.map.version, ctx.map.settings.segment_bytes) = (MapVersion(1), 1 << 20);
         steward.follow_shard(ctx, id);
+        steward.follow_segment(ctx, SegmentId(1));
         for _ in 0..2 {
             ctx.now = ctx.now + Duration::from_secs(1);
             steward.cleaner.poll(ctx, (&mut steward.shards, &mut steward.log, &mut steward.writes));
@@ -272,7 +276,7 @@ mod tests {
             slots[nth as usize] = Slot::in_batch(7 + nth, 0, 64, false).placed(SegmentId(nth), 0);
         }
         let shard = steward.shards.get_mut(id).unwrap();
-        shard.supplied(ctx, giver, (shard.epoch, 0), &slots);
+        shard.supplied(ctx, &steward.cleaner.victims, giver, (shard.epoch, 0), &slots);
         let lost = [0, 1, 2].map(|position| shard.index.get(position).unwrap().is_lost());
         assert_eq!(lost, [false, true, true]);
     }

@@ -1,4 +1,4 @@
-//! Finds the victims of a cleaning round that an [awaited](Slot::is_awaited) slot may point at,
+//! Finds the victims of a pass that an [awaited](Slot::is_awaited) slot may point at,
 //! so that all others can be freed.
 //!
 //! A live record's batch has an update with its slot. So the record is one whose update could sit in
@@ -21,7 +21,7 @@ use crate::context::purpose::Purpose;
 use crate::context::tokens::Reply;
 use crate::log_reader::{Checked, Found, LogReader};
 
-/// The latest updates that have been seen for each tag and position. It outlasts rounds, or each would
+/// The latest updates that have been seen for each tag and position. It outlasts passes, or each would
 /// spare another of a hot key's records.
 #[derive(Default)]
 pub struct Latest(FxHashMap<(u32, u32), Seen>);
@@ -62,13 +62,13 @@ pub(super) fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
     (record.key.to_vec(), record.role == Role::Chunk)
 }
 
-/// One shard's search in one round.
+/// One shard's search in one pass.
 pub struct Unclaimed {
     positions: BTreeSet<u32>,
     /// Pages with more damage than the index takes in. All their slots count as awaited.
     pages: FxHashSet<u32>,
     shape: Shape,
-    /// The slots that the round's walk has found and that could sit beside those positions, until their keys are read.
+    /// The slots that the pass's walk has found and that could sit beside those positions, until their keys are read.
     claimed: Vec<Slot>,
     reply: Option<Reply>,
     keys: FxHashSet<(Vec<u8>, bool)>,
@@ -81,9 +81,8 @@ pub struct Unclaimed {
 }
 
 impl Unclaimed {
-    pub fn new(ctx: &Context, index: &Index) -> Option<Self> {
+    pub fn new(victims: &[SegmentId], index: &Index) -> Option<Self> {
         let positions = BTreeSet::from_iter(index.awaited());
-        let victims = ctx.map.all_segments().filter(|(_, row)| row.state.is_victim());
         (!positions.is_empty()).then(|| Self {
             positions,
             pages: FxHashSet::default(),
@@ -91,7 +90,7 @@ impl Unclaimed {
             claimed: Vec::new(),
             reply: None,
             keys: FxHashSet::default(),
-            unread: victims.map(|(id, _)| id).collect(),
+            unread: victims.to_vec(),
             reader: None,
             updates: Vec::new(),
             unreadable: Vec::new(),

@@ -1,6 +1,6 @@
 //! Which pages of a shard's index the [`Inventory`] has counted.
 //!
-//! A page is counted once, by the first cleaning round after the shard has come. Every later change of
+//! A page is counted once, by the first pass of the cleaner after the shard has come. Every later change of
 //! its slots is published here, so it is never walked again unless the whole inventory is cleared.
 
 use hotshard_format::ids::{MapVersion, ShardId};
@@ -20,7 +20,7 @@ pub struct Census {
     pub live: u64,
     /// Slots may have come or gone without being published.
     is_doubted: bool,
-    /// Slots were awaited when it began, so it holds for one round only.
+    /// Slots were awaited when it began, so it holds for one pass only.
     pub has_gaps: bool,
     /// What the index had counted when the census began. A slot that is awaited later may have been passed over.
     awaitings: u32,

@@ -1,7 +1,8 @@
-//! This node's part of a cleaning round: relocate the live records that lie in victims, and tell the
-//! coordinators how many live bytes all other segments have.
+//! This node's part of cleaning: relocate the live records that lie in victims, and tell the coordinators
+//! how many live bytes each segment has.
 //!
-//! The [`Inventory`] has both. A shard's index is walked only if it is not counted there yet.
+//! It works in *passes*, at its own pace. A pass has the shards and the victims of the map in which it began.
+//! The [`Inventory`] has their records, and a shard's index is walked only if it is not counted there yet.
 //! Nothing is ever pointed at a victim anew, so once a shard's relocations are in all its tables, the
 //! shard is clean for good.
 
@@ -10,8 +11,9 @@ use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Proposal, SegmentState, Space};
-use rustc_hash::FxHashSet;
+use hotshard_format::time::Moment;
+use hotshard_map::{Proposal, Space};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
 use crate::context::asker::Waiter;
@@ -23,10 +25,9 @@ use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
-use crate::steward::upkeep::emptied::{Emptied, LetGo};
 use crate::steward::upkeep::moves::{Moves, Parts};
-use crate::steward::upkeep::refused::Refused;
 use crate::steward::upkeep::survey::Surveyor;
+use crate::steward::upkeep::victims::Victims;
 
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
@@ -38,8 +39,10 @@ const SAMPLE: usize = 1024;
 const REVIEW: Duration = Duration::from_millis(2);
 /// While only the pace holds relocations back, no shard can become clean, and reviews are this much rarer.
 const RARER: u32 = 5;
-/// How often all clean shards are reported again while the round goes on.
+/// How often the last report is repeated while any of its victims is queued.
 const REPEAT: Duration = Duration::from_millis(300);
+/// After a pass that had to count all anew, the next waits up to so many times as long for more victims.
+const REST: (u32, Duration) = (4, Duration::from_secs(2));
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -49,94 +52,122 @@ enum Stage {
     /// Clean once the log has finished the batches before this.
     Flushing(BatchNumber),
     Clean,
-    /// A record in a victim is lost, so the shard points at that until it leaves the round.
+    /// A record in a victim is lost, so the shard points at that until it leaves the queue.
     GivenUp,
 }
 
 /// One shard's progress.
 #[derive(Default)]
 pub struct Cleaning {
-    round: MapVersion,
-    stage: Stage,
+    /// The map that brought it from another steward.
+    came: MapVersion,
+    /// The last pass in which it was clean, and the last survey that it is in.
+    clean_in: u64,
+    surveyed_in: MapVersion,
+    progress: Progress,
     /// A key queue has been asked for a relocation.
     pub relocates: bool,
-    is_surveyed: bool,
+    /// The most steps that a search has taken in this pass.
+    searched: u64,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The number of its pass.
+    pass: u64,
+    stage: Stage,
     walk: Walk,
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
     unclaimed: Option<Box<Unclaimed>>,
-    /// The most steps that a search has taken in this round.
-    searched: u64,
-    let_go: LetGo,
 }
 
 impl Cleaning {
-    fn begin(&mut self, round: MapVersion, unclaimed: Option<Unclaimed>) {
-        let before = Some(std::mem::take(self)).filter(|it| it.round == round);
-        let Self { searched, let_go, .. } = before.unwrap_or_default();
-        let unclaimed = unclaimed.map(Box::new);
-        *self = Self { round, unclaimed, searched, let_go, ..Self::default() };
+    fn begin(&mut self, pass: u64, unclaimed: Option<Unclaimed>) {
+        self.searched *= u64::from(self.progress.pass == pass);
+        self.progress =
+            Progress { pass, unclaimed: unclaimed.map(Box::new), ..Progress::default() };
+        self.relocates = false;
     }
 
     pub fn give_up(&mut self) {
-        self.stage = Stage::GivenUp;
+        self.progress.stage = Stage::GivenUp;
     }
 
-    /// Whether the present round may be told that the shard has nothing in this segment.
-    pub fn has_let_go(&self, ctx: &Context, segment: SegmentId) -> bool {
-        Some(self.round) == ctx.map.globals.round
-            && (matches!(self.stage, Stage::Flushing(_) | Stage::Clean) || self.let_go.has(segment))
-            && is_victim(ctx, segment)
+    /// Whether the coordinators may be told that the shard has nothing in this segment.
+    pub fn has_let_go(&self, ctx: &Context, victims: &Victims, segment: SegmentId) -> bool {
+        victims.was_in(ctx, self.clean_in, segment)
     }
+}
+
+#[derive(Clone, Copy)]
+struct Pass {
+    /// Two may begin in one map.
+    number: u64,
+    as_of: MapVersion,
+    began: Moment,
+    /// The survey that it answers.
+    survey: Option<MapVersion>,
+    /// It counts the whole index anew.
+    walks: bool,
 }
 
 #[derive(Default)]
 pub struct Cleaner {
-    round: Option<MapVersion>,
-    victims: FxHashSet<SegmentId>,
-    /// Segments in which this round has found a record with no good replica, or one that an awaited slot
-    /// may point at. They leave it, so that the rest can be freed.
+    pub victims: Victims,
+    pass: Option<Pass>,
+    passes: u64,
+    /// The map of the last pass.
+    last: MapVersion,
+    /// It has left victims, or a shard has come since it began.
+    is_wanted: bool,
+    rests_until: Moment,
+    /// Segments in which a record has no good replica, or that an awaited slot may point at. They leave the
+    /// queue, so that the pass can end.
     pub damaged: BTreeSet<SegmentId>,
     /// One of them has left it since the last review.
     has_spared: bool,
     /// Shards to walk, the present one last.
     queue: Vec<ShardId>,
     fetches: u32,
+    /// When a page was last counted.
+    walked: Moment,
     moves: Moves,
     surveyor: Surveyor,
-    emptied: Emptied,
-    refused: Refused,
-    /// It has taken a step since clean shards were last reported again.
-    has_advanced: bool,
-    unreported: BTreeSet<ShardId>,
-    /// Some shard was not clean at the last review.
-    unfinished: bool,
+    /// The last pass that ended, while any of its victims is queued.
+    ended: Option<Pass>,
     effort: Effort,
     review: Every,
-    reporting: Every,
+    sparing: Every,
     repeat: Every,
 }
 
 impl Cleaner {
     /// Follows one segment's row in the map.
     pub fn follow_segment(&mut self, ctx: &Context, inventory: &mut Inventory, id: SegmentId) {
-        if is_victim(ctx, id) {
-            self.victims.insert(id);
-        } else {
-            self.has_spared |= self.victims.remove(&id) && self.damaged.contains(&id);
-        }
+        self.has_spared |= self.victims.follow(ctx, id) && self.damaged.contains(&id);
         if ctx.map.segment(id).is_none() {
             inventory.forget(id);
         }
     }
 
+    /// Takes in a shard. One that `came` from another steward waits for the next pass, so that passes end however
+    /// many come. Any other may have begun anew, and the coordinators still count it in the present one.
+    pub fn welcome(&mut self, shard: &mut ShardState, came: Option<MapVersion>) {
+        (shard.cleaning.came, self.is_wanted) = (came.unwrap_or_default(), true);
+    }
+
     pub fn poll(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
-        self.effort.follow(ctx, shards.ids.len());
-        if self.round != ctx.map.globals.round {
+        self.effort.follow(ctx);
+        if self.victims.were_withdrawn(ctx) {
+            (self.pass, self.moves, self.is_wanted) = (None, Moves::default(), true);
+        }
+        self.surveyor.poll(ctx);
+        self.repeat_report(ctx);
+        if self.pass.is_none() && !shards.ids.is_empty() && self.is_due(ctx) {
             self.begin(ctx, shards, &mut log.inventory);
         }
-        self.refused.poll(ctx, shards, log);
-        let Some(round) = self.round else { return };
+        let Some(pass) = self.pass else { return };
         // While puts wait for space, what they wait for is the cleaner.
         if ctx.map.globals.space.has_room()
             && (writes.queues.awaits_log() || ctx.pool.is_congested(ctx.now))
@@ -147,24 +178,90 @@ impl Cleaner {
         if !(self.moves.has_unbegun() && self.queue.is_empty() && self.effort.has_room(ctx.now)) {
             self.review.hasten(period);
         }
-        self.surveyor.poll(ctx, &mut log.inventory, round);
-        if self.review.due(ctx.now, RARER * period) {
-            self.review_shards(ctx, shards, log, round);
+        if self.review.due(ctx.now, RARER * period) && self.review_shards(ctx, shards, log, pass) {
+            return self.end(ctx, pass);
         }
         self.moves.log_some(ctx, (shards, log, writes));
-        while self.step(ctx, (shards, log, writes)).is_some() {
-            self.has_advanced = true;
+        while self.step(ctx, (shards, log, writes)).is_some() {}
+        ctx.wake_at(ctx.now + period);
+    }
+
+    /// Whether there is something that no pass has had.
+    fn is_due(&self, ctx: &mut Context) -> bool {
+        let cleaning = ctx.map.globals.cleaning;
+        if cleaning.survey.is_some_and(|name| self.is_wanted || name > self.surveyor.name) {
+            return true;
         }
-        if self.unfinished {
-            ctx.wake_at(ctx.now + period);
+        let has_work = (self.is_wanted || cleaning.queued > self.last) && !self.victims.is_empty();
+        let rests = ctx.now < self.rests_until && ctx.map.globals.space.has_room();
+        if has_work && rests {
+            ctx.wake_at(self.rests_until);
+        }
+        has_work && !rests
+    }
+
+    fn begin(&mut self, ctx: &Context, shards: &mut Shards, inventory: &mut Inventory) {
+        let (as_of, cleaning) = (ctx.map.version, ctx.map.globals.cleaning);
+        let lacks_lists =
+            !inventory.set_victims(self.victims.ids().collect()) && upheld(Rule::WalkForUnlisted);
+        let aim = match self.victims.is_empty() {
+            true => Aim::Survey,
+            false if self.victims.has_forfeits(ctx) => Aim::Forfeit,
+            false if has_much_to_repair(ctx) => Aim::Repair,
+            false => Aim::Space,
+        };
+        let survey = cleaning.survey;
+        let is_new = survey.is_some_and(|name| name > self.surveyor.name);
+        let pages = shards.all().map(|shard| u64::from(shard.index.pages())).sum();
+        let is_exact = aim == Aim::Forfeit
+            || is_new && (cleaning.is_exact || needs_exact_count(ctx.map.globals.space, pages));
+        let walks = lacks_lists
+            || has_surplus(shards, inventory, is_exact)
+            || shards.all().any(|shard| is_unsteady(ctx, shard));
+        (self.passes, self.last) = (self.passes + 1, as_of);
+        self.is_wanted = self.victims.take(self.passes, inventory, walks);
+        let victims = self.victims.taken();
+        self.effort.begin(ctx, inventory.left_in(&victims), aim);
+        if walks {
+            inventory.clear();
+            shards.for_each(ShardState::begin_census);
+        }
+        if let Some(name) = survey.filter(|_| is_new) {
+            self.surveyor = Surveyor::new(name);
+        }
+        self.pass = Some(Pass { number: self.passes, as_of, began: ctx.now, survey, walks });
+        (self.moves, self.has_spared) = (Moves::new(inventory, &victims), false);
+        self.damaged.clear();
+        self.review.reset();
+    }
+
+    fn end(&mut self, ctx: &mut Context, pass: Pass) {
+        let (took, cleaning) = (ctx.now - pass.began, ctx.map.globals.cleaning);
+        self.victims.passed(self.effort.moved_bytes, took, self.effort.given);
+        if pass.walks && self.effort.aim == Aim::Space {
+            self.rests_until =
+                ctx.now + (took * REST.0).min(cleaning.longest_pass() / 2).min(REST.1);
+        }
+        self.ended = self.pass.take();
+        self.repeat.reset();
+        self.repeat_report(ctx);
+        ctx.wake_at(ctx.now);
+    }
+
+    fn repeat_report(&mut self, ctx: &mut Context) {
+        if let Some(Pass { number, as_of, .. }) = self.ended
+            && self.repeat.due(ctx.now, REPEAT)
+        {
+            let mut victims = self.victims.taken();
+            victims.retain(|id| self.victims.was_in(ctx, number, *id));
+            self.ended.take_if(|_| victims.is_empty());
+            ctx.proposals.extend(self.ended.map(|_| Proposal::Cleaned { as_of, victims }));
         }
     }
 
-    /// Begins some relocations, or else takes the next page. A late steward walks first, since no victim can be
-    /// freed while one shard is not counted.
+    /// Begins some relocations, or else takes the next page.
     fn step(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) -> Option<()> {
-        let walks_first = self.effort.is_late && !self.queue.is_empty() && self.fetches < FETCHES;
-        if self.moves.has_unbegun() && !walks_first {
+        if self.moves.has_unbegun() {
             return self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes));
         }
         let id = *self.queue.last()?;
@@ -175,23 +272,23 @@ impl Cleaner {
             self.queue.pop();
             return Some(());
         };
-        let mut walk = shard.cleaning.walk;
+        let mut walk = shard.cleaning.progress.walk;
         let next = walk.next(ctx, shard, Waiter::Cleaner);
         match next {
             Next::Page(page) => self.visit(ctx, shard, &mut log.inventory, page),
             Next::Fetching(page) => {
                 self.fetches += 1;
-                shard.cleaning.awaited.insert(page);
+                shard.cleaning.progress.awaited.insert(page);
             }
             Next::Blocked | Next::End => {
                 if shard.is_index_gone(ctx) {
-                    shard.cleaning.stage = Stage::Relocating;
+                    shard.cleaning.progress.stage = Stage::Relocating;
                 }
                 self.queue.pop();
                 return Some(());
             }
         }
-        shard.cleaning.walk = walk;
+        shard.cleaning.progress.walk = walk;
         ctx.counters.pages_walked += 1;
         self.effort.page(ctx, matches!(next, Next::Fetching(_)));
         Some(())
@@ -208,189 +305,135 @@ impl Cleaner {
         self.fetches -= 1;
         let shard = shard.filter(|shard| self.is_walking(shard));
         let Some((shard, page)) = shard.zip(page) else { return };
-        if shard.cleaning.awaited.remove(&page) {
+        if shard.cleaning.progress.awaited.remove(&page) {
             if has_come(shard, page) {
-                self.visit(ctx, shard, inventory, page);
-            } else if !shard.cleaning.unclaimed.as_mut().is_some_and(|it| it.passes_over(page)) {
-                shard.cleaning.walk.rewind(page);
+                return self.visit(ctx, shard, inventory, page);
+            }
+            let Progress { unclaimed, walk, .. } = &mut shard.cleaning.progress;
+            if !unclaimed.as_mut().is_some_and(|it| it.passes_over(page)) {
+                walk.rewind(page);
             }
         }
     }
 
-    /// Moves each shard to its next stage, sets the pace, and reports.
+    /// Moves each shard of the pass to its next stage, sets the pace, and says whether all are clean.
     fn review_shards(
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
         log: &mut Log,
-        round: MapVersion,
-    ) {
-        let repeat = self.repeat.due(ctx.now, REPEAT);
+        pass: Pass,
+    ) -> bool {
         let spared = std::mem::take(&mut self.has_spared);
         let in_tables = log.in_tables();
         let mut relocating = self.moves.under_way(in_tables);
         let is_moving = relocating > 0 || self.moves.has_unbegun();
-        let (mut left, mut under_way, mut unsurveyed) = (Pages::default(), relocating as u64, 0);
+        let (mut left, mut under_way) = (Pages::default(), relocating as u64);
+        let (mut is_clean, mut is_counted, mut is_surveyed) = (true, true, true);
         self.queue.clear();
-        self.unfinished = false;
         shards.for_each(|shard| {
-            if shard.is_refused(ctx) {
+            if shard.cleaning.came > pass.as_of {
                 return;
             }
-            let begins_again = match shard.cleaning.stage {
-                _ if shard.cleaning.round != round => shard.is_miscounted(),
-                Stage::Unwalked | Stage::Relocating => shard.is_miscounted(),
-                Stage::Flushing(_) | Stage::Clean => false,
-                Stage::GivenUp => spared,
-            };
-            if begins_again {
-                shard.begin_census();
-            }
-            if shard.cleaning.round != round || begins_again {
-                shard.cleaning.begin(round, Unclaimed::new(ctx, &shard.index));
-            }
+            self.begin_if_needed(shard, pass, spared);
             under_way += u64::from(shard.relocating);
-            if shard.cleaning.relocates
-                && matches!(shard.cleaning.stage, Stage::Unwalked | Stage::Relocating)
-            {
+            let stage = shard.cleaning.progress.stage;
+            if shard.cleaning.relocates && matches!(stage, Stage::Unwalked | Stage::Relocating) {
                 relocating += shard.relocating as usize;
             }
-            if shard.cleaning.stage == Stage::Unwalked && !shard.census.is_whole {
-                let unasked = shard.cleaning.walk.pages_left(shard);
-                let away = unasked.min(shard.index.absent_pages());
-                left.here += u64::from(unasked - away);
-                left.away += u64::from(away);
-                if unasked > 0 {
-                    self.queue.push(shard.id);
-                }
-                shard.census.is_whole = unasked == 0 && shard.cleaning.awaited.is_empty();
+            if stage == Stage::Unwalked {
+                self.review_walk(ctx, shard, &mut left);
             }
-            if shard.cleaning.stage == Stage::Unwalked
-                && (shard.census.is_whole && !shard.is_miscounted())
-                && self.has_spared_unclaimed(ctx, shard)
-            {
-                shard.cleaning.stage = Stage::Relocating;
-            }
-            unsurveyed += usize::from(shard.census.is_whole && !shard.cleaning.is_surveyed);
-            let (needed, stage) = (shard.needed(), &mut shard.cleaning.stage);
-            // A round with nothing to move must end even if the log is out of room, since it may be what
+            let (needed, cleaning) = (shard.needed(), &mut shard.cleaning);
+            let stage = &mut cleaning.progress.stage;
+            is_counted &= shard.census.is_whole || *stage != Stage::Unwalked;
+            is_surveyed &= !shard.census.is_whole || Some(cleaning.surveyed_in) >= pass.survey;
+            // A pass with nothing to move must end even if the log is out of room, since it may be what
             // makes room. The inventory has no change that is not committed.
             if *stage == Stage::Relocating
                 && !is_moving
-                && (shard.relocating == 0 || !shard.cleaning.relocates)
+                && (shard.relocating == 0 || !cleaning.relocates)
             {
-                *stage = Stage::Flushing(needed.min(log.committed));
+                (*stage, cleaning.clean_in) =
+                    (Stage::Flushing(needed.min(log.committed)), pass.number);
             }
-            match *stage {
-                Stage::Flushing(needed) if needed <= in_tables => {
-                    *stage = Stage::Clean;
-                    self.unreported.insert(shard.id);
-                }
-                Stage::Clean if repeat => _ = self.unreported.insert(shard.id),
-                Stage::Clean => {}
-                _ => self.unfinished = true,
+            if matches!(*stage, Stage::Flushing(needed) if needed <= in_tables) {
+                *stage = Stage::Clean;
             }
+            is_clean &= *stage == Stage::Clean
+                || *stage != Stage::Unwalked && !upheld(Rule::CleanedInTables);
         });
         self.effort.share.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
-        // A survey is long, so there are few, as late as they can be. The last goes before the
-        // last clean shard is reported, so that the round cannot end without it.
-        let is_held_up = repeat && !std::mem::take(&mut self.has_advanced);
-        let may_end_early = self.may_end_early(ctx, shards);
-        let may_end = may_end_early || !self.unfinished;
-        if unsurveyed > 0 && (is_held_up || may_end) && !self.surveyor.is_busy() {
-            self.survey(ctx, shards, &mut log.inventory, round);
+        // An answer is long, so there are few. But a shard that cannot be walked must not keep back the rest.
+        let is_due = is_counted || ctx.now - self.walked.max(pass.began) >= REPEAT;
+        if let Some(name) = pass.survey.filter(|_| !is_surveyed && is_due) {
+            self.survey(shards, &mut log.inventory, name);
+            self.surveyor.poll(ctx);
         }
-        if self.surveyor.is_busy() {
-            self.unfinished = true;
-            return;
+        if !self.damaged.is_empty() && self.sparing.proposal_due(ctx.now) {
+            let victims = self.damaged.iter().filter(|id| is_victim(ctx, **id));
+            let spare = |&segment| Proposal::Spare { as_of: ctx.map.version, segment };
+            let spared = Vec::from_iter(victims.map(spare));
+            ctx.proposals.extend(spared);
         }
-        if may_end_early {
-            self.list_emptied(ctx, shards, log, round);
+        is_clean
+    }
+
+    /// Begins a shard's part of the pass, or begins it again.
+    fn begin_if_needed(&self, shard: &mut ShardState, pass: Pass, spared: bool) {
+        let is_new = shard.cleaning.progress.pass != pass.number;
+        let counts_again = match shard.cleaning.progress.stage {
+            _ if is_new => shard.is_miscounted(),
+            Stage::Unwalked | Stage::Relocating => shard.is_miscounted(),
+            Stage::Flushing(_) | Stage::Clean => false,
+            Stage::GivenUp => spared,
+        };
+        if counts_again {
+            shard.begin_census();
         }
-        ctx.proposals.extend(self.emptied.take_report(in_tables));
-        // Each report is a change to the map, so only the last is sent at once.
-        if !self.unfinished || self.reporting.proposal_due(ctx.now) {
-            self.report(ctx, round);
+        if is_new || counts_again {
+            let awaits = shard.index.awaited().len() > 0;
+            let unclaimed = awaits.then(|| Unclaimed::new(&self.victims.taken(), &shard.index));
+            shard.cleaning.begin(pass.number, unclaimed.flatten());
         }
     }
 
-    /// Whether it is time to say which victims are emptied, and the inventory alone can tell.
-    fn may_end_early(&self, ctx: &Context, shards: &Shards) -> bool {
-        self.unfinished
-            && self.effort.is_late
-            && matches!(self.effort.aim, Aim::Space | Aim::Repair)
-            && self.emptied.is_due(ctx.now)
-            && shards.all().all(|shard| {
-                shard.census.is_whole
-                    && !matches!(shard.cleaning.stage, Stage::Unwalked | Stage::GivenUp)
-                    && !is_unsteady(ctx, shard)
-            })
+    /// Queues a shard's walk, and adds its pages to those that are `left`. Once it is counted, it goes on to relocate.
+    fn review_walk(&mut self, ctx: &mut Context, shard: &mut ShardState, left: &mut Pages) {
+        if !shard.census.is_whole {
+            let unasked = shard.cleaning.progress.walk.pages_left(shard);
+            let away = unasked.min(shard.index.absent_pages());
+            left.here += u64::from(unasked - away);
+            left.away += u64::from(away);
+            if unasked > 0 {
+                self.queue.push(shard.id);
+            }
+            shard.census.is_whole = unasked == 0 && shard.cleaning.progress.awaited.is_empty();
+        }
+        if shard.census.is_whole && !shard.is_miscounted() && self.has_spared_unclaimed(ctx, shard)
+        {
+            shard.cleaning.progress.stage = Stage::Relocating;
+        }
     }
 
-    fn list_emptied(
-        &mut self,
-        ctx: &Context,
-        shards: &mut Shards,
-        log: &mut Log,
-        round: MapVersion,
-    ) {
-        let all = (shards.all().map(|shard| shard.id).collect(), log.committed);
-        self.emptied.begin(&mut log.inventory, (round, &self.victims), all, ctx.now);
-        shards.for_each(|shard| self.emptied.note_in(&mut shard.cleaning.let_go));
-    }
-
-    /// Whether no victim is left that an awaited slot may point at. It asks for those to leave the round.
+    /// Whether no victim is left that an awaited slot may point at. It asks for those to leave the queue.
     fn has_spared_unclaimed(&mut self, ctx: &mut Context, shard: &mut ShardState) -> bool {
-        let Some(unclaimed) = &mut shard.cleaning.unclaimed else { return true };
+        let Some(unclaimed) = &mut shard.cleaning.progress.unclaimed else { return true };
         let needed = unclaimed.poll(ctx, shard.id, &mut shard.latest);
         // The leader takes these for progress, so a search that keeps beginning again must not add to them.
         let further = unclaimed.steps.saturating_sub(shard.cleaning.searched);
         shard.cleaning.searched += further;
         ctx.counters.search_steps += further;
         let Some(mut needed) = needed else { return false };
-        needed.retain(|&segment| is_victim(ctx, segment));
+        needed.retain(|&segment| self.victims.is_taken(segment));
         self.damaged.extend(&needed);
         needed.is_empty()
     }
 
-    fn begin(&mut self, ctx: &Context, shards: &mut Shards, inventory: &mut Inventory) {
-        (self.round, self.moves) = (ctx.map.globals.round, Moves::default());
-        let victims = &self.victims;
-        let is_listed = inventory.set_victims(victims.iter().copied().collect())
-            || !upheld(Rule::WalkForUnlisted);
-        if self.round.is_none() {
-            return;
-        }
-        let is_whole = !has_much_to_repair(ctx);
-        let aims =
-            victims.iter().filter_map(|&id| ctx.map.segment(id)).map(|row| match row.state {
-                SegmentState::Forfeit => Aim::Forfeit,
-                _ if is_whole => Aim::Space,
-                _ => Aim::Repair,
-            });
-        let aim = aims.max();
-        let pages = shards.all().map(|shard| u64::from(shard.index.pages())).sum();
-        let is_exact = needs_exact_count(aim, ctx.map.globals.space, pages);
-        self.effort.begin(inventory.left_in_victims(), aim.unwrap_or_default());
-        if !is_listed
-            || has_surplus(shards, inventory, is_exact)
-            || shards.all().any(|shard| is_unsteady(ctx, shard))
-        {
-            inventory.clear();
-            shards.for_each(ShardState::begin_census);
-        }
-        (self.has_advanced, self.has_spared) = (true, false);
-        (self.moves, self.emptied) = (Moves::new(inventory), Emptied::new(ctx.now));
-        self.surveyor = Surveyor::default();
-        self.unreported.clear();
-        self.damaged.clear();
-        self.review.reset();
-    }
-
     fn is_walking(&self, shard: &ShardState) -> bool {
-        Some(shard.cleaning.round) == self.round
-            && shard.cleaning.stage == Stage::Unwalked
+        self.pass.is_some_and(|pass| pass.number == shard.cleaning.progress.pass)
+            && shard.cleaning.progress.stage == Stage::Unwalked
             && !shard.census.is_whole
     }
 
@@ -404,58 +447,35 @@ impl Cleaner {
         if !shard.count_page(ctx, inventory, page) {
             return;
         }
+        self.walked = ctx.now;
         shard.index.used_slots(page).for_each(|slot| {
-            shard.cleaning.unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
-            if !slot.is_lost() && self.victims.contains(&slot.segment()) {
-                if self.effort.is_late && inventory.is_victim(slot.segment()) {
-                    self.moves.lists_have_more = true;
-                    self.effort.expect(slot.size());
-                } else {
-                    self.moves.add(Item::new(shard.id, slot));
+            let unclaimed = &mut shard.cleaning.progress.unclaimed;
+            unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
+            if !slot.is_lost() && self.victims.is_taken(slot.segment()) {
+                self.moves.add(Item::new(shard.id, slot));
+            }
+        });
+    }
+
+    /// Answers a survey for the shards that are counted by now.
+    fn survey(&mut self, shards: &mut Shards, inventory: &mut Inventory, name: MapVersion) {
+        let (mut counted, mut slack) = (Vec::new(), FxHashMap::default());
+        shards.for_each(|shard| {
+            if shard.census.is_whole {
+                shard.slack.add_to(&mut slack);
+                if std::mem::replace(&mut shard.cleaning.surveyed_in, name) < name {
+                    counted.push((shard.id, shard.census.live));
                 }
             }
         });
-    }
-
-    /// Begins a survey of the shards that are counted by now.
-    fn survey(
-        &mut self,
-        ctx: &mut Context,
-        shards: &mut Shards,
-        inventory: &mut Inventory,
-        round: MapVersion,
-    ) {
-        let mut counted = Vec::new();
-        shards.for_each(|shard| {
-            if shard.census.is_whole && !std::mem::replace(&mut shard.cleaning.is_surveyed, true) {
-                counted.push((shard.id, shard.census.live));
-                shard.slack.add_to(&mut self.surveyor.slack);
-            }
-        });
-        self.surveyor.begin(counted);
-        self.surveyor.poll(ctx, inventory, round);
-    }
-
-    /// Reports clean shards, and asks for damaged victims to leave the round.
-    fn report(&mut self, ctx: &mut Context, round: MapVersion) {
-        for &segment in &self.damaged {
-            if is_victim(ctx, segment) {
-                ctx.proposals.push(Proposal::Spare { round, segment });
-            }
-        }
-        if !self.unreported.is_empty() {
-            let shards = std::mem::take(&mut self.unreported).into_iter().collect();
-            ctx.proposals.push(Proposal::Cleaned { round, shards });
-        }
+        self.surveyor.answer(counted, &slack, inventory);
     }
 }
 
-/// A round that is only for a survey bears no surplus, and neither does one on which the verdict of a full pool rests.
-/// But puts that wait for a round's victims should not wait for a long walk of the index's `pages` too.
-fn needs_exact_count(aim: Option<Aim>, space: Space, pages: u64) -> bool {
-    aim.is_none_or(|aim| aim == Aim::Forfeit)
-        || space == Space::Full
-        || space == Space::Tight && pages <= SHORT_WALK
+/// A survey on which the verdict of a full pool rests bears no surplus. But puts that wait for victims should not
+/// wait for a long walk of the index's `pages` too.
+fn needs_exact_count(space: Space, pages: u64) -> bool {
+    space == Space::Full || space == Space::Tight && pages <= SHORT_WALK
 }
 
 /// Whether the inventory holds too much beyond the shards' own records.
@@ -465,7 +485,7 @@ fn has_surplus(shards: &Shards, inventory: &mut Inventory, is_exact: bool) -> bo
     held.abs_diff(own) > if is_exact { 0 } else { held / SURPLUS_SHARE }
 }
 
-/// Whether slots may come to the shard's index, or leave it, without being published. Each round then walks.
+/// Whether slots may come to the shard's index, or leave it, without being published. Each pass then walks.
 fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
     let tables = &ctx.shard(shard.id).tables;
     let lacks_tables = tables.are_lost() || tables.await_acceptance() || shard.awaits_bequest(ctx);
@@ -491,13 +511,13 @@ fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
 mod tests {
     use hotshard_format::ids::ServerId;
     use hotshard_format::slot::Slot;
-    use hotshard_map::{Change, Extent, Segment, Server};
+    use hotshard_map::{Change, Extent, Segment, SegmentState, Server};
 
     use super::*;
     use crate::steward::shard::with_tables;
 
     #[test]
-    fn a_search_counts_only_while_it_gets_further_than_before_in_its_round() {
+    fn a_search_counts_only_while_it_gets_further_than_before_in_its_pass() {
         let away = Extent { server: ServerId(1), offset: 0 };
         let ctx = &mut with_tables([away]);
         ctx.map.settings.segment_bytes = 1 << 20;
@@ -506,14 +526,15 @@ mod tests {
         ctx.map.servers.insert(away.server, row);
         let shard = &mut ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
         shard.index.settle(3, Slot::LOST);
-        // In each round it gets past the lost victims, and then waits for the first.
-        for (round, victims, steps) in [(1, 3, 2), (1, 3, 2), (1, 4, 3), (2, 4, 6)] {
+        // In each pass it gets past the lost victims, and then waits for the first.
+        for (pass, victims, steps) in [(1, 3, 2), (1, 3, 2), (1, 4, 3), (2, 4, 6)] {
             for id in 0..victims {
                 let replicas = (id == 0).then_some(away).into_iter().collect();
                 let row = Segment { born: MapVersion(0), replicas, state: SegmentState::Victim };
                 ctx.map.change(Change::Segment(SegmentId(id), Some(row)));
             }
-            shard.cleaning.begin(MapVersion(round), Unclaimed::new(ctx, &shard.index));
+            let victims = Vec::from_iter((0..victims).map(SegmentId));
+            shard.cleaning.begin(pass, Unclaimed::new(&victims, &shard.index));
             for _ in 0..2 {
                 assert!(!Cleaner::default().has_spared_unclaimed(ctx, shard));
                 assert_eq!(ctx.counters.search_steps, steps);
@@ -523,9 +544,8 @@ mod tests {
 
     #[test]
     fn a_large_index_is_not_counted_anew_while_puts_wait_for_victims() {
-        let is_exact = |aim, space| [1, 1_600_000].map(|it| needs_exact_count(aim, space, it));
-        assert_eq!(is_exact(Some(Aim::Space), Space::Tight), [true, false]);
-        assert_eq!(is_exact(Some(Aim::Space), Space::Full), [true; 2]);
-        assert_eq!(is_exact(None, Space::Tight), [true; 2]);
+        let is_exact = |space| [1, 1_600_000].map(|it| needs_exact_count(space, it));
+        assert_eq!(is_exact(Space::Tight), [true, false]);
+        assert_eq!(is_exact(Space::Full), [true; 2]);
     }
 }

@@ -1,4 +1,4 @@
-//! Spreads a cleaning round's work over time, at the speed that the free space calls for.
+//! Spreads the work of a pass over the time that the free space leaves for it.
 //!
 //! Work is counted in the nanoseconds that it takes at the *gentle* pace, which costs a few hundredths
 //! of the thread. The cleaner goes some multiple of that pace. It goes slower if its [`Share`] of the
@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_map::Pacer;
 
 use crate::context::Context;
 use crate::pace::Pace;
@@ -20,16 +19,16 @@ use crate::steward::upkeep::share::Share;
 const PAGE: u64 = 50_000;
 const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
-/// Stewards share the gentle pace of a round for space, unless it would then last longer than this. If each
-/// went at that pace, many would together do in a burst what the writes leave them a long time for.
-const LONGEST_ROUND: Duration = Duration::from_secs(2);
-/// The least multiples while replicas are missing and while puts wait.
+/// The end of a pass takes some round trips. They are taken off its time, up to this share of it.
+const MOST_LAG: f64 = 2.0 / 3.0;
+/// The least multiples at any time, while replicas are missing and while puts wait.
+const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
 /// When repair gives way, its multiple falls by this factor in each such span. Otherwise it doubles in
 /// a second.
 const GIVE_WAY: (f64, Duration) = (0.8, Duration::from_millis(20));
-/// The multiple that always counts as needed, so that a round goes on past relocations that are stuck.
+/// The multiple that always counts as needed, so that a pass goes on past relocations that are stuck.
 const CRAWL: f64 = 1.0 / 64.0;
 /// This is more than the thread can do, and only bounds the work of one pool round.
 const MOST: f64 = 64.0;
@@ -41,7 +40,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(100);
 /// A node that is otherwise idle waits this long, so that its frames are worth sending.
 const GATHER: Duration = Duration::from_micros(500);
 
-/// The most urgent thing that a round is for.
+/// The most urgent thing that a pass is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Aim {
     /// It has no victims, and some decision waits for its findings.
@@ -70,10 +69,7 @@ impl Pages {
 
 #[derive(Default)]
 pub struct Effort {
-    pacer: Pacer,
     stored: Option<u64>,
-    /// This steward's share of all shards.
-    part: f64,
     /// When the last pool round began, how long the one before took, and the time that this one makes up for.
     round: (Moment, Duration),
     since: Moment,
@@ -85,7 +81,7 @@ pub struct Effort {
     pub share: Share,
     /// What is left of the window.
     room: u64,
-    /// In this round: the pages, the work that they were, and the same for the records.
+    /// In this pass: the pages, the work that they were, and the same for the records.
     pages: u64,
     walking: u64,
     records: u64,
@@ -93,17 +89,19 @@ pub struct Effort {
     /// The work that all its records will be, by the inventory, and their bytes.
     expected: u64,
     expected_bytes: u64,
+    pub moved_bytes: u64,
     pub aim: Aim,
-    /// The room may run out before this steward's part is done. That lasts for the round.
-    pub is_late: bool,
+    /// When it began, and the time that it has.
+    began: Moment,
+    pub given: Duration,
     /// The multiple that repair has now. When that was set, and the node's busy time by then.
     repair_pace: f64,
     paced: (Moment, u64),
 }
 
 impl Effort {
-    /// Begins a pool round. It watches the headroom, and what clients store in this many shards.
-    pub fn follow(&mut self, ctx: &Context, shards: usize) {
+    /// Begins a pool round. It watches what clients store.
+    pub fn follow(&mut self, ctx: &Context) {
         // One long pool round is a hiccup, but a node whose pool rounds are all long must keep its pace.
         let (began, before) = self.round;
         self.round = (ctx.now, ctx.now - began);
@@ -116,28 +114,16 @@ impl Effort {
         if ctx.map.globals.space.has_room() {
             self.share.follow(bytes as usize, ctx.now);
         }
-        self.part = shards.max(1) as f64 / ctx.map.shards.len().max(1) as f64;
-        self.pacer.follow(&ctx.map.globals, self.segments_of_all(ctx, bytes), ctx.now);
     }
 
-    /// The segments that all stewards fill, if this one's part is so many bytes.
-    fn segments_of_all(&self, ctx: &Context, bytes: u64) -> f64 {
-        bytes as f64 / f64::from(ctx.map.settings.segment_bytes.max(1)) / self.part
-    }
-
-    /// Begins a round that is expected to move this many records and bytes here.
-    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim) {
+    /// Begins a pass that is expected to move this many records and bytes.
+    pub fn begin(&mut self, ctx: &Context, (records, bytes): (u64, u64), aim: Aim) {
         if self.aim != Aim::Repair {
             self.repair_pace = REPAIRING;
         }
-        (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
-        (self.expected_bytes, self.is_late) = (bytes, false);
+        (self.expected, self.expected_bytes) = (records * RECORD + bytes * BYTE, bytes);
+        (self.aim, self.began, self.moved_bytes) = (aim, ctx.now, 0);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
-    }
-
-    /// Takes in a record that a walk has found, and has left for later.
-    pub fn expect(&mut self, bytes: u32) {
-        self.expected = self.expected.max(self.moving) + RECORD + BYTE * u64::from(bytes);
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
@@ -147,19 +133,25 @@ impl Effort {
     pub fn review(&mut self, ctx: &Context, pages: Pages, under_way: u64) {
         let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
         let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let all = (left + self.walking + self.moving).max(1) as f64;
-        let moves = self.segments_of_all(ctx, self.expected_bytes);
-        let speed = self.pacer.speed(left as f64 / all, moves, self.share.lag());
-        self.share.needs(speed * self.expected_bytes as f64);
-        let needed = speed * all / 1e9;
-        self.is_late |= self.pacer.is_late(left as f64 / all) || !ctx.map.globals.space.has_room();
-        let least = match (self.aim, ctx.map.globals.space.has_room()) {
-            (Aim::Survey, true) => 1.0,
-            (Aim::Space, true) => (all / LONGEST_ROUND.as_nanos() as f64).max(self.part).min(1.0),
-            (Aim::Repair, true) => self.pace_repair(ctx),
-            (Aim::Forfeit, _) | (_, false) => SHORTAGE,
+        let (all, lag) = (left + self.walking + self.moving, self.share.lag());
+        // One that has fallen behind catches up, at no more than four times the pace.
+        let within = |time: Duration| {
+            let time = time - lag.min(time.mul_f64(MOST_LAG));
+            let rest = time.saturating_sub(ctx.now - self.began).max(time / 4);
+            (all as f64 / time.as_nanos() as f64).max(left as f64 / rest.as_nanos() as f64)
         };
-        self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
+        let cleaning = ctx.map.globals.cleaning;
+        let walks = self.pages + pages.here + pages.away > 0;
+        self.given = if walks { cleaning.longest_pass() } else { cleaning.usual_pass() };
+        let needed = if self.aim == Aim::Survey { 0.0 } else { within(cleaning.longest_pass()) };
+        self.share.needs(needed * 1e9 / all.max(1) as f64 * self.expected_bytes as f64);
+        let multiple = match (self.aim, ctx.map.globals.space.has_room()) {
+            (Aim::Survey, true) => 1.0,
+            (Aim::Space, true) => within(self.given).max(if walks { 1.0 } else { SLOWEST }),
+            (Aim::Repair, true) => within(self.given).max(self.pace_repair(ctx)),
+            (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
+        };
+        self.speed = (multiple.min(MOST) * 1e9) as u64;
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 =
             if is_awaited { self.speed } else { (needed.clamp(CRAWL, MOST) * 1e9) as u64 };
@@ -214,7 +206,8 @@ impl Effort {
         }
         self.share.begin(count, bytes, now);
         (self.records, self.moving) = (self.records + count as u64, self.moving + work);
-        self.room = self.room.saturating_sub(work);
+        (self.room, self.moved_bytes) =
+            (self.room.saturating_sub(work), self.moved_bytes + u64::from(bytes));
         self.pace.spend(self.since, work, self.speed);
     }
 }
@@ -224,12 +217,12 @@ mod tests {
     use super::*;
     use crate::{Config, Tuning};
 
-    /// How many bytes of index a round with ample free space walks in its first second.
+    /// How many bytes of index a pass with ample free space walks in its first second.
     fn walked(bulk_bytes_per_second: Option<u64>, fetched: bool) -> u64 {
         let tuning = Tuning { bulk_bytes_per_second, ..Tuning::default() };
         let mut ctx = Context::new(Config { tuning, ..Config::for_tests() });
         let mut effort = Effort::default();
-        effort.follow(&ctx, 1);
+        effort.follow(&ctx);
         effort.review(&ctx, Pages { here: 50_000, away: 50_000 }, 0);
         ctx.now = Moment(0) + Duration::from_secs(1);
         while effort.is_due(&mut ctx) {
@@ -242,12 +235,13 @@ mod tests {
     /// is told of the records that it moved.
     fn repaired(costs: impl Fn(&mut Context, u64)) -> u64 {
         let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
-        effort.begin((0, 0), Aim::Repair);
+        ctx.map.globals.cleaning.lasts_millis = 60_000;
+        effort.begin(&ctx, (0, 0), Aim::Repair);
         let mut moved = Vec::new();
         for millis in 0..5000 {
             let before = effort.records;
             (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            effort.follow(&ctx, 1);
+            effort.follow(&ctx);
             effort.review(&ctx, Pages::default(), 0);
             while effort.is_due(&mut ctx) {
                 effort.records(1, 400, ctx.now);
@@ -259,27 +253,21 @@ mod tests {
     }
 
     #[test]
-    fn one_of_many_stewards_spreads_its_part_over_the_whole_round() {
+    fn a_steward_spreads_its_relocations_evenly_over_the_pass() {
         let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
-        ctx.map.settings.segment_bytes = 4 << 20;
+        ctx.map.globals.cleaning.lasts_millis = 8000;
+        effort.begin(&ctx, (10_000, 4_000_000), Aim::Space);
         let mut moved = Vec::new();
-        // The headroom falls by 100 segments a second, and the round begins at 200.
-        for millis in 0..4000 {
+        for millis in 0..1000 {
             (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            ctx.map.globals.headroom = 500 - millis as u32 / 10;
-            ctx.map.globals.round = (millis >= 3000).then(Default::default);
-            effort.follow(&ctx, 1);
-            effort.part = 1.0 / 32.0;
-            if millis == 3000 {
-                effort.begin((10_000, 4_000_000), Aim::Space);
-            }
+            effort.follow(&ctx);
             effort.review(&ctx, Pages::default(), 0);
-            while millis >= 3000 && effort.records < 10_000 && effort.is_due(&mut ctx) {
+            while effort.records < 10_000 && effort.is_due(&mut ctx) {
                 effort.records(1, 400, ctx.now);
             }
             moved.push(effort.records);
         }
-        assert!(moved[3000..].windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
+        assert!(moved.windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
     }
 
     #[test]

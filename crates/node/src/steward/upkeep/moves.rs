@@ -1,4 +1,4 @@
-//! The relocations of a cleaning round.
+//! The relocations of a pass over victims.
 //!
 //! Neighbouring records are read together, and each is logged again if its slot still points at it. From
 //! then on it is a change like any other, so a write of its key comes after it, in a recovery too.
@@ -10,7 +10,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::batch::MOST_FRAMING;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{BatchNumber, ServerId};
+use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
@@ -52,16 +52,14 @@ pub struct Moves {
     /// The victims' zones, and the records from those or from a walk that come next.
     zones: Vec<ZoneId>,
     found: VecDeque<Item>,
-    /// A walk has left records to the inventory, so its lists are gone over once more.
-    pub lists_have_more: bool,
     reading: VecDeque<Group>,
     /// How many records of each group are logged and not yet in all tables, by their last batch.
     logged: VecDeque<(BatchNumber, usize)>,
 }
 
 impl Moves {
-    pub fn new(inventory: &mut Inventory) -> Self {
-        Self { zones: inventory.zones_to_empty(), ..Self::default() }
+    pub fn new(inventory: &mut Inventory, victims: &[SegmentId]) -> Self {
+        Self { zones: inventory.zones_to_empty(victims), ..Self::default() }
     }
 
     pub fn add(&mut self, item: Item) {
@@ -69,7 +67,7 @@ impl Moves {
     }
 
     pub fn has_unbegun(&self) -> bool {
-        !(self.found.is_empty() && self.zones.is_empty()) || self.lists_have_more
+        !(self.found.is_empty() && self.zones.is_empty())
     }
 
     /// How many have begun and not ended, apart from those that key queues have.
@@ -87,9 +85,6 @@ impl Moves {
         (shards, log, writes): Parts<'_>,
     ) -> Option<()> {
         let Some(&Item { segment, .. }) = self.found.front() else {
-            if self.zones.is_empty() && std::mem::take(&mut self.lists_have_more) {
-                self.zones = log.inventory.zones_to_empty();
-            }
             let (zone, is_here) = (self.zones.pop()?, |id| shards.get(id).is_some());
             self.found = log.inventory.items(zone, is_here, ctx.map.settings.segment_bytes).into();
             // Nothing else bounds a poll that meets only the records of shards that have left.

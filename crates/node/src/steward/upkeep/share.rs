@@ -20,9 +20,8 @@ const MEMORY: Duration = Duration::from_millis(250);
 /// cleaning that is needed may also have what its pace moves during a relocation, within these multiples
 /// of what clients store.
 const OUTRUN: (usize, usize) = (2, 6);
-/// Each of these takes about as long as a relocation: a round's start, its last relocation, the commit of the
-/// report, and the barrier. One more is slack, since the round waits for its last steward.
-const LAG_TRIPS: u32 = 5;
+/// A pass ends with its last relocation, and a review that may just have missed that.
+const LAG_TRIPS: u32 = 2;
 /// The longest time that a relocation counts for there.
 const LONGEST_TRIP: Duration = Duration::from_millis(250);
 const SPAN_MILLIS: u64 = 50;
@@ -52,7 +51,7 @@ impl Share {
         self.needed = (bytes_per_second * SPAN_MILLIS as f64 / 1000.0) as usize;
     }
 
-    /// How much longer a round takes to give room than to begin its relocations.
+    /// How much longer a pass takes to end than to begin its relocations.
     pub fn lag(&self) -> Duration {
         self.trip * LAG_TRIPS
     }

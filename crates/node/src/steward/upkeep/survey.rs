@@ -1,6 +1,6 @@
 //! Tells the coordinators of the live bytes in each segment.
 //!
-//! Once shards have moved, each steward has records in most segments, and all end a round together. So a long
+//! Once shards have moved, each steward has records in most segments, and all answer together. So a long
 //! survey goes in paced parts, or the coordinators would be kept from renewing leases.
 
 use hotshard_format::ids::{MapVersion, SegmentId, ShardId};
@@ -11,53 +11,53 @@ use crate::context::Context;
 use crate::pace::Pace;
 use crate::steward::log::inventory::Inventory;
 
-/// One round's surveys.
+/// The answers to one survey.
 #[derive(Default)]
 pub struct Surveyor {
+    pub name: MapVersion,
     /// Their sum, by segment.
     told: Vec<u32>,
-    /// The shards that the present one covers, and its next segment. They go with its last part.
-    present: Option<(Vec<(ShardId, u64)>, SegmentId)>,
-    /// The [slack](super::slack) in each segment, which does not count as live.
-    pub slack: FxHashMap<SegmentId, u32>,
-    /// See [`Survey::is_guess`].
-    pub guesses: bool,
+    /// What is yet to be sent, the next last. The shards go with the last part.
+    live: Vec<(SegmentId, u32)>,
+    shards: Vec<(ShardId, u64)>,
     pace: Pace,
 }
 
 impl Surveyor {
-    pub fn is_busy(&self) -> bool {
-        self.present.is_some()
+    pub fn new(name: MapVersion) -> Self {
+        Self { name, ..Self::default() }
     }
 
-    /// The inventory must have all records of these shards.
-    pub fn begin(&mut self, shards: Vec<(ShardId, u64)>) {
-        self.present = Some((shards, SegmentId(0)));
-    }
-
-    /// Sends the next part if it is due, with what the inventory has beyond the round's earlier surveys.
-    pub fn poll(&mut self, ctx: &mut Context, inventory: &mut Inventory, round: MapVersion) {
-        if let Some((shards, from)) = self.present.take_if(|_| self.pace.free_at() <= ctx.now) {
-            let mut survey =
-                Survey { round, shards, live: Vec::new(), grown: 0, is_guess: self.guesses };
-            let sums = inventory.live(from);
-            self.told.resize(from.index() + sums.len(), 0);
-            let ids = (from.0..).map(SegmentId);
-            for ((id, sum), told) in ids.zip(sums).zip(&mut self.told[from.index()..]) {
-                if survey.live.len() == Survey::PART {
-                    self.present = Some((std::mem::take(&mut survey.shards), id));
-                    let of_all = Survey::PART * ctx.peers.stewards().count().max(1);
-                    self.pace.spend(ctx.now, of_all as u64, Survey::RATE);
-                    break;
-                }
-                let sum = sum.saturating_sub(self.slack.get(&id).copied().unwrap_or(0));
-                if sum > *told {
-                    survey.live.push((id, sum - std::mem::replace(told, sum)));
-                }
+    /// Answers for these shards, with what the inventory has beyond the earlier answers. It must have all their
+    /// records. Their [slack](super::slack) in each segment does not count as live.
+    pub fn answer(
+        &mut self,
+        shards: Vec<(ShardId, u64)>,
+        slack: &FxHashMap<SegmentId, u32>,
+        inventory: &mut Inventory,
+    ) {
+        let sums = inventory.live();
+        self.told.resize(self.told.len().max(sums.len()), 0);
+        for ((id, sum), told) in (0..).map(SegmentId).zip(sums).zip(&mut self.told) {
+            let sum = sum.saturating_sub(slack.get(&id).copied().unwrap_or(0));
+            if sum > *told {
+                self.live.push((id, sum - std::mem::replace(told, sum)));
             }
-            ctx.surveys.push(survey);
         }
-        if self.is_busy() {
+        self.shards.extend(shards);
+    }
+
+    /// Sends the next part if it is due.
+    pub fn poll(&mut self, ctx: &mut Context) {
+        if !self.shards.is_empty() && self.pace.free_at() <= ctx.now {
+            let live = self.live.split_off(self.live.len().saturating_sub(Survey::PART));
+            let of_all = live.len() * ctx.peers.stewards().count().max(1);
+            self.pace.spend(ctx.now, of_all as u64, Survey::RATE);
+            let shards =
+                if self.live.is_empty() { std::mem::take(&mut self.shards) } else { Vec::new() };
+            ctx.surveys.push(Survey { name: self.name, shards, live, grown: 0 });
+        }
+        if !self.shards.is_empty() {
             ctx.wake_at(self.pace.free_at());
         }
     }
@@ -80,15 +80,17 @@ mod tests {
                 .add(Item { segment, offset: 0, size: 8, of: Fingerprint::new(ShardId(0), 1) }, 8);
         }
         let mut surveyor = Surveyor::default();
-        surveyor.begin(vec![(ShardId(0), 80_000)]);
+        surveyor.answer(vec![(ShardId(0), 80_000)], &FxHashMap::default(), &mut inventory);
         for parts in 1..=3 {
-            (0..2).for_each(|_| surveyor.poll(ctx, &mut inventory, MapVersion(1)));
-            assert_eq!((ctx.surveys.len(), surveyor.is_busy()), (parts, parts < 3));
+            (0..2).for_each(|_| surveyor.poll(ctx));
+            assert_eq!(ctx.surveys.len(), parts);
             assert_eq!(ctx.surveys[parts - 1].shards.is_empty(), parts < 3);
             ctx.now = surveyor.pace.free_at();
         }
-        surveyor.begin(Vec::new());
-        surveyor.poll(ctx, &mut inventory, MapVersion(1));
-        assert!(ctx.surveys.drain(..).flat_map(|it| it.live).eq(ids.map(|id| (id, 8))));
+        surveyor.answer(vec![(ShardId(1), 0)], &FxHashMap::default(), &mut inventory);
+        surveyor.poll(ctx);
+        let mut told = Vec::from_iter(ctx.surveys.drain(..).flat_map(|it| it.live));
+        told.sort_unstable();
+        assert!(told.into_iter().eq(ids.map(|id| (id, 8))));
     }
 }

@@ -1,11 +1,11 @@
-//! A model node's log, its part in cleaning rounds, and the repair of its tables.
+//! A model node's log, its part in cleaning, and the repair of its tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Change, Counters, Map, Pacer, Proposal, SegmentState, Space, Survey};
+use hotshard_map::{Change, Counters, Map, Proposal, SegmentState, Space, Survey};
 use rand::RngExt;
 use rand_distr::{Distribution, Poisson};
 
@@ -19,15 +19,19 @@ const WALK_SECONDS: (f64, f64) = (0.01, 0.1);
 /// The least and the most bytes that are relocated in a second. The most is 400,000 records.
 const RELOCATION_RATES: (f64, f64) = (12e6, 150e6);
 
-struct Walk {
-    round: MapVersion,
+/// The time that a slow steward allows itself for one pass.
+const LONGEST_PASS: Duration = Duration::from_secs(1);
+
+struct Pass {
+    as_of: MapVersion,
     /// The share of it that is left, and the records that it had to move at first.
     left: f64,
     found: usize,
+    /// The share that it has of the records in all victims.
+    share: f64,
     searched: u32,
-    shards: Vec<ShardId>,
+    victims: BTreeSet<SegmentId>,
     to_move: Vec<usize>,
-    survey: Option<Survey>,
 }
 
 #[derive(Default)]
@@ -35,19 +39,23 @@ pub struct Steward {
     pub shards: BTreeSet<ShardId>,
     pub counters: Counters,
     pub is_stuck: bool,
-    pub shortest_walk: Duration,
-    /// The steps of its search for an awaited slot's record in each round, and how many of them it can take.
+    /// The least time that it takes to empty the victims that are queued at any moment.
+    pub slowness: Duration,
+    /// The steps of its search for an awaited slot's record in each pass, and how many of them it can take.
     pub search: (u32, u32),
     /// With the number of records in each.
     open: BTreeMap<(MapVersion, SegmentId), u32>,
     /// Those of them that hold missed changes, and how many changes were missed.
     kept: BTreeSet<(MapVersion, SegmentId)>,
     missed: u32,
-    walk: Option<Walk>,
-    cleaned: (MapVersion, BTreeSet<ShardId>),
-    pacer: Pacer,
-    /// In segments, since the last step.
-    stored: f64,
+    pass: Option<Pass>,
+    /// The map and the victims of the last pass, and whether something was not in that.
+    cleaned: (MapVersion, Vec<SegmentId>),
+    is_wanted: bool,
+    /// The last survey, and the shards that it has answered that for.
+    surveyed: (MapVersion, BTreeSet<ShardId>),
+    /// The version that queued each victim.
+    queued: BTreeMap<SegmentId, MapVersion>,
     unwritten: Option<Vec<usize>>,
 }
 
@@ -71,6 +79,7 @@ impl Steward {
             Change::Shard(id, row) if Some(row.placement.steward) == me => {
                 let is_new = self.shards.insert(*id);
                 self.unwritten.take_if(|_| is_new);
+                self.is_wanted |= is_new;
             }
             Change::Shard(id, _) => _ = self.shards.remove(id),
             Change::Segment(id, Some(row)) if Some(row.state) == me.map(SegmentState::Open) => {
@@ -96,7 +105,7 @@ impl Steward {
         world: &mut World,
         proposals: &mut Vec<Proposal>,
     ) -> Option<Survey> {
-        let survey = self.clean(map, now, beat, world, proposals);
+        let survey = self.clean(map, beat, world, proposals);
         self.put(map, world);
         let (usable, closed): (Vec<_>, Vec<_>) =
             self.open.iter().partition(|((_, id), used)| has_room(*id, **used, map, world));
@@ -173,7 +182,6 @@ impl Steward {
                 // New keys go on too, as if the word were late, so that a pool can fill.
                 Space::Ample | Space::Crowded if self.append(key, map, world) => {
                     world.records.puts += 1;
-                    self.stored += 1.0 / f64::from(world.records.per_segment());
                     self.counters.stored_bytes += u64::from(crate::model::RECORD_BYTES);
                 }
                 Space::Full => world.records.refused += 1,
@@ -200,73 +208,94 @@ impl Steward {
     fn clean(
         &mut self,
         map: &Map,
-        now: Moment,
         beat: bool,
         world: &mut World,
         proposals: &mut Vec<Proposal>,
     ) -> Option<Survey> {
-        let scale = map.shards.len() as f64 / self.shards.len().max(1) as f64;
-        self.pacer.follow(&map.globals, std::mem::take(&mut self.stored) * scale, now);
-        self.walk.take_if(|walk| Some(walk.round) != map.globals.round);
-        let round = map.globals.round?;
-        if self.cleaned.0 != round {
-            self.cleaned = (round, BTreeSet::new());
+        let cleaning = map.globals.cleaning;
+        self.is_wanted |= self.pass.take_if(|pass| pass.as_of < cleaning.withdrawn).is_some();
+        if beat && !self.cleaned.1.is_empty() {
+            let (as_of, victims) = &mut self.cleaned;
+            victims.retain(|id| map.segment(*id).is_some_and(|row| row.state.is_victim()));
+            proposals.push(Proposal::Cleaned { as_of: *as_of, victims: victims.clone() });
         }
-        let Some(mut walk) = self.walk.take() else {
-            self.cleaned.1.retain(|id| self.shards.contains(id));
-            if beat {
-                proposals.push(Proposal::Cleaned {
-                    round,
-                    shards: self.cleaned.1.iter().copied().collect(),
-                });
+        let Some(mut pass) = self.pass.take() else {
+            if std::mem::take(&mut self.is_wanted) || cleaning.queued > self.cleaned.0 {
+                self.pass = Some(self.begin_pass(map, world));
             }
-            let shards: Vec<ShardId> = self.shards.difference(&self.cleaned.1).copied().collect();
-            self.walk = (!shards.is_empty()).then(|| Walk::new(round, shards, map, world));
-            return None;
+            return self.survey(map, world);
         };
-        if walk.searched < self.search.0 {
-            if walk.searched < self.search.1 {
-                walk.searched += 1;
+        if pass.searched < self.search.0 && !pass.victims.is_empty() {
+            if pass.searched < self.search.1 {
+                pass.searched += 1;
                 self.counters.search_steps += 1;
             }
-            self.walk = Some(walk);
+            self.pass = Some(pass);
             return None;
         }
-        self.relocate(&mut walk, map, world);
-        if let Some(key) = walk.to_move.last().filter(|_| beat) {
-            // The keys are in the order of their shards, and are moved from the last.
-            let done = walk.shards.iter().filter(|id| id.index() > key % map.shards.len());
-            proposals.push(Proposal::Cleaned { round, shards: done.copied().collect() });
+        self.relocate(&mut pass, map, world);
+        if !pass.to_move.is_empty() || pass.left > 0.0 {
+            self.pass = Some(pass);
+            return None;
         }
-        if !walk.to_move.is_empty() || walk.left > 0.0 {
-            let is_late = self.pacer.is_late(walk.left) || !map.globals.space.has_room();
-            let survey = (beat && is_late).then(|| walk.tell_emptied(map, world, proposals));
-            self.walk = Some(walk);
-            return survey.flatten();
-        }
-        self.cleaned.1.extend(&walk.shards);
-        proposals.push(Proposal::Cleaned { round, shards: walk.shards });
-        walk.survey
+        self.cleaned = (pass.as_of, pass.victims.into_iter().collect());
+        proposals.push(Proposal::Cleaned { as_of: pass.as_of, victims: self.cleaned.1.clone() });
+        None
     }
 
-    fn relocate(&mut self, walk: &mut Walk, map: &Map, world: &mut World) {
-        let bytes = walk.found as f64 * f64::from(world.records.bytes());
+    /// The keys of its shards that have a record, each with its shard and its segment.
+    fn records<'a>(
+        &'a self,
+        map: &'a Map,
+        world: &'a World,
+    ) -> impl Iterator<Item = (ShardId, usize, SegmentId)> {
+        let keys = move |&id| world.records.keys_of(id, map).map(move |key| (id, key));
+        let all = self.shards.iter().flat_map(keys);
+        all.filter_map(|(shard, key)| Some((shard, key, world.records.homes[key]?.0)))
+    }
+
+    /// A slow steward takes the oldest victims, and those in which it has nothing.
+    fn begin_pass(&mut self, map: &Map, world: &World) -> Pass {
+        let victims = map.all_segments().filter(|(_, row)| row.state.is_victim());
+        let mut keys = BTreeMap::from_iter(victims.map(|(id, _)| (id, Vec::new())));
+        self.queued =
+            keys.keys().map(|id| (*id, *self.queued.get(id).unwrap_or(&map.version))).collect();
+        for (_, key, id) in self.records(map, world).take_while(|_| !self.queued.is_empty()) {
+            keys.entry(id).and_modify(|keys| keys.push(key));
+        }
+        let all: usize = keys.values().map(Vec::len).sum();
+        let most = all as f64 * LONGEST_PASS.div_duration_f64(self.slowness);
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_by_key(|(id, _)| self.queued[id]);
+        let (mut victims, mut to_move) = (BTreeSet::new(), Vec::new());
+        for (id, keys) in keys {
+            if keys.is_empty() || (to_move.len() as f64) < most {
+                victims.insert(id);
+                to_move.extend(keys);
+            }
+        }
+        self.is_wanted = to_move.len() < all;
+        let (found, share) = (to_move.len(), to_move.len() as f64 / all.max(1) as f64);
+        Pass { as_of: map.version, left: 1.0, found, share, searched: 0, victims, to_move }
+    }
+
+    fn relocate(&mut self, pass: &mut Pass, map: &Map, world: &mut World) {
+        let bytes = pass.found as f64 * f64::from(world.records.bytes());
         let slowest = 1.0 / (WALK_SECONDS.1 + bytes / RELOCATION_RATES.0);
         let fastest = 1.0 / (WALK_SECONDS.0 + bytes / RELOCATION_RATES.1);
         let least = if map.globals.space == Space::Ample { slowest } else { fastest };
-        let keys = &mut walk.to_move;
-        // A walk that is held up by a record does not run ahead.
-        walk.left = walk.left.max((keys.len() as f64 - 1.0) / walk.found.max(1) as f64);
-        let scale = map.shards.len() as f64 / walk.shards.len() as f64;
-        let moves = scale * bytes / f64::from(map.settings.segment_bytes);
-        let speed =
-            self.pacer.speed(walk.left, moves, std::time::Duration::ZERO).clamp(least, fastest);
-        walk.left -= speed.min(1.0 / self.shortest_walk.as_secs_f64()) * STEP.as_secs_f64();
-        let later = (walk.left * walk.found as f64) as usize;
+        let keys = &mut pass.to_move;
+        // A pass that is held up by a record does not run ahead.
+        pass.left = pass.left.max((keys.len() as f64 - 1.0) / pass.found.max(1) as f64);
+        let speed = (1.0 / map.globals.cleaning.usual_pass().as_secs_f64()).clamp(least, fastest);
+        let most = 1.0 / (self.slowness.as_secs_f64() * pass.share);
+        pass.left -= speed.min(most) * STEP.as_secs_f64();
+        let later = (pass.left * pass.found as f64) as usize;
         keys.retain(|key| *key < world.records.homes.len());
         while let Some(&key) = keys[later.min(keys.len())..].last() {
             let home = world.records.homes[key].and_then(|(id, _)| map.segment(id));
-            if let Some(home) = home.filter(|row| row.state == SegmentState::Victim) {
+            let is_own = self.shards.contains(&ShardId((key % map.shards.len()) as u32));
+            if let Some(home) = home.filter(|row| row.state == SegmentState::Victim && is_own) {
                 if self.is_stuck
                     || !home.replicas.iter().any(|replica| map.servers[&replica.server].up)
                 {
@@ -274,6 +303,7 @@ impl Steward {
                 } else if self.append(key, map, world) {
                     world.records.moved += 1;
                     self.counters.relocations += 1;
+                    self.counters.relocated_bytes += u64::from(world.records.bytes());
                 } else {
                     return;
                 }
@@ -281,60 +311,29 @@ impl Steward {
             keys.pop();
         }
     }
-}
 
-impl Walk {
-    fn new(round: MapVersion, shards: Vec<ShardId>, map: &Map, world: &World) -> Self {
-        let (mut live, mut to_move) = (BTreeMap::new(), Vec::new());
-        let mut sums = BTreeMap::from_iter(shards.iter().map(|id| (*id, 0)));
-        let keys = |&id| world.records.keys_of(id, map).map(move |key| (id, key));
-        for (shard, key) in shards.iter().flat_map(keys) {
-            let Some((id, _)) = world.records.homes[key] else { continue };
-            *sums.entry(shard).or_insert(0) += u64::from(world.records.bytes());
-            if map.segment(id).is_some_and(|row| row.state == SegmentState::Victim) {
-                to_move.push(key);
-            } else {
+    /// Answers the survey for the shards that are not in it yet.
+    fn survey(&mut self, map: &Map, world: &World) -> Option<Survey> {
+        let name = map.globals.cleaning.survey?;
+        if self.surveyed.0 != name {
+            self.surveyed = (name, BTreeSet::new());
+        }
+        let new = self.shards.difference(&self.surveyed.1);
+        let (mut sums, mut live) = (BTreeMap::from_iter(new.map(|id| (*id, 0))), BTreeMap::new());
+        (!sums.is_empty()).then_some(())?;
+        for (shard, _, id) in self.records(map, world) {
+            if let Some(sum) = sums.get_mut(&shard) {
+                *sum += u64::from(world.records.bytes());
                 *live.entry(id).or_insert(0) += world.records.bytes();
             }
         }
-        let is_guess = shards.iter().any(|id| map.hides_records(&map.shards[id.index()]));
-        if is_guess {
-            live = map.all_segments().map(|(id, _)| (id, map.settings.segment_bytes)).collect();
-            let all: u64 = live.values().copied().map(u64::from).sum();
-            sums.values_mut().for_each(|sum| *sum = all / map.shards.len() as u64);
-        }
-        let survey = Survey {
-            round,
+        self.surveyed.1.extend(sums.keys());
+        Some(Survey {
+            name,
             shards: sums.into_iter().collect(),
             live: live.into_iter().collect(),
             grown: 0,
-            is_guess,
-        };
-        let found = to_move.len();
-        Self { round, left: 1.0, found, searched: 0, shards, to_move, survey: Some(survey) }
-    }
-
-    /// The first call also gives the survey, with what is left in the victims.
-    fn tell_emptied(
-        &mut self,
-        map: &Map,
-        world: &World,
-        proposals: &mut Vec<Proposal>,
-    ) -> Option<Survey> {
-        let victims = map.all_segments().filter(|(_, row)| row.state.is_victim());
-        let mut left = BTreeMap::from_iter(victims.map(|(id, _)| (id, 0)));
-        for (id, _) in self.to_move.iter().filter_map(|key| *world.records.homes.get(*key)?) {
-            left.entry(id).and_modify(|bytes| *bytes += world.records.bytes());
-        }
-        let victims = left.extract_if(.., |_, bytes| *bytes == 0).map(|(id, _)| id).collect();
-        proposals.push(Proposal::Emptied {
-            round: self.round,
-            shards: self.shards.clone(),
-            victims,
-        });
-        let mut survey = self.survey.take()?;
-        survey.live.extend(left);
-        Some(survey)
+        })
     }
 }
 
