@@ -25,23 +25,21 @@ fn limit_without(lost: &[ServerId], state: &State) -> f64 {
     for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
 }
 
-/// The share of the pool that one failure may take: the largest rack's if the data fits without any one rack,
-/// and else the largest server's. With two servers a loss stops puts whatever is free.
+/// The share of the pool that the worst failure takes which could be repaired: the largest rack's, or else the
+/// largest server's.
 pub(super) fn share_at_risk(view: View) -> f64 {
-    let servers = Vec::from_iter(view.map.servers.iter().filter(|(_, row)| usable(row)));
-    let bytes = |ids: &[ServerId]| ids.iter().map(|id| view.map.servers[id].region_bytes).sum();
+    let servers = || view.map.servers.iter().filter(|(_, row)| usable(row));
+    let bytes =
+        |ids: &[ServerId]| ids.iter().map(|id| view.map.servers[id].region_bytes).sum::<u64>();
     let mut racks: BTreeMap<_, Vec<ServerId>> = BTreeMap::new();
-    servers.iter().for_each(|(id, row)| racks.entry(row.berth.rack).or_default().push(**id));
+    servers().for_each(|(id, row)| racks.entry(row.berth.rack).or_default().push(*id));
     let has_racks = !racks.contains_key(&None) && !view.state.racks_are_waived;
-    let rack = racks.values().max_by_key(|ids| -> u64 { bytes(ids) }).filter(|ids| {
-        has_racks
-            && ids.len() + 2 <= servers.len()
-            && view.stock.room_without(ids, &view.state) >= 0
-    });
-    let server =
-        servers.iter().map(|(_, row)| row.region_bytes).max().filter(|_| servers.len() > 2);
-    let all: u64 = servers.iter().map(|(_, row)| row.region_bytes).sum();
-    rack.map(|ids| bytes(ids)).max(server).map_or(0.0, |lost: u64| lost as f64 / all as f64)
+    let rack = racks.into_values().max_by_key(|ids| bytes(ids)).filter(|_| has_racks);
+    let server = servers().max_by_key(|(_, row)| row.region_bytes).map(|(id, _)| vec![*id]);
+    let lost =
+        rack.into_iter().chain(server).find(|ids| view.stock.room_without(ids, &view.state) > 0);
+    let all: u64 = servers().map(|(_, row)| row.region_bytes).sum();
+    lost.map_or(0.0, |ids| bytes(&ids) as f64 / all as f64)
 }
 
 impl Stock {

@@ -84,7 +84,7 @@ impl Node {
         self.steward.search = (steps(takes), steps(advances));
     }
 
-    /// From now on it needs at least this long for what it has in the queue of victims.
+    /// From now on a whole pass over the victims would take it at least this long.
     pub fn cleans_in(&mut self, least: Duration) {
         self.steward.slowness = least;
     }

@@ -347,12 +347,12 @@ impl Inventory {
         segments.iter().flat_map(|&id| self.used_zones(id))
     }
 
-    /// The zones of these victims that have a list, those of the emptiest last.
+    /// The zones of these victims that have a list, in the opposite order.
     pub fn zones_to_empty(&mut self, victims: &[SegmentId]) -> Vec<ZoneId> {
         self.take_in_notes();
         let listed = self.used_in(victims).filter(|(_, zone)| zone.list.is_some());
         let mut zones = Vec::from_iter(listed.map(|(id, _)| id));
-        zones.sort_by_key(|(id, _)| std::cmp::Reverse(self.accounts[id.index()].sums.live));
+        zones.reverse();
         zones
     }
 
@@ -383,11 +383,6 @@ impl Inventory {
             self.remove(item, footprint(item.size, segment_bytes));
         }
         items
-    }
-
-    pub fn live_in(&mut self, segment: SegmentId) -> u64 {
-        self.take_in_notes();
-        self.accounts.get(segment.index()).map_or(0, |account| account.sums.live)
     }
 
     pub fn live_bytes(&mut self) -> u64 {
@@ -447,7 +442,7 @@ mod tests {
 
     fn take(inventory: &mut Inventory, segment: u32) -> Option<Vec<Item>> {
         inventory.set_victims(vec![SegmentId(segment)]).then(|| {
-            let zones = inventory.zones_to_empty(&[SegmentId(segment)]).into_iter();
+            let zones = inventory.zones_to_empty(&[SegmentId(segment)]).into_iter().rev();
             zones.flat_map(|id| inventory.items(id, |_| true, MAX_SEGMENT_BYTES)).collect()
         })
     }
@@ -486,9 +481,9 @@ mod tests {
         [stays, leaves].into_iter().for_each(|item| inventory.add(item, bytes(item)));
         inventory.set_victims(vec![stays.segment]);
         assert_eq!(inventory.items(stays.zone(), |id| id == stays.of.shard(), 1 << 20), [stays]);
-        assert_eq!(inventory.live_in(stays.segment), bytes(stays).into());
+        assert_eq!(inventory.live_bytes(), bytes(stays).into());
         inventory.remove(stays, bytes(stays));
-        assert_eq!(inventory.live_in(stays.segment), 0);
+        assert_eq!(inventory.live_bytes(), 0);
     }
 
     #[test]

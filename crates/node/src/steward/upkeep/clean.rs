@@ -138,6 +138,7 @@ pub struct Cleaner {
     ended: Option<Pass>,
     effort: Effort,
     review: Every,
+    cutting: Every,
     sparing: Every,
     repeat: Every,
 }
@@ -219,8 +220,7 @@ impl Cleaner {
             || has_surplus(shards, inventory, is_exact)
             || shards.all().any(|shard| is_unsteady(ctx, shard));
         (self.passes, self.last) = (self.passes + 1, as_of);
-        self.is_wanted = self.victims.take(self.passes, inventory, walks);
-        let victims = self.victims.taken();
+        let victims = self.victims.take(self.passes);
         self.effort.begin(ctx, inventory.left_in(&victims), aim);
         if walks {
             inventory.clear();
@@ -231,13 +231,25 @@ impl Cleaner {
         }
         self.pass = Some(Pass { number: self.passes, as_of, began: ctx.now, survey, walks });
         (self.moves, self.has_spared) = (Moves::new(inventory, &victims), false);
+        self.is_wanted = false;
         self.damaged.clear();
         self.review.reset();
     }
 
+    /// A pass that is overdue leaves the victims that it has not emptied to the next, so that the others need
+    /// not wait for those. What it has moved out of them is gone from the inventory.
+    fn cut_short(&mut self, ctx: &Context, pass: Pass) {
+        let left = self.moves.unfinished();
+        let is_awaited = ctx.map.globals.cleaning.survey > pass.survey;
+        if !left.is_empty() && (is_awaited || self.victims.gains_without(pass.number, &left)) {
+            self.victims.leave(pass.number, &left);
+            self.moves.retain(|id| self.victims.is_taken(id));
+            self.is_wanted = true;
+        }
+    }
+
     fn end(&mut self, ctx: &mut Context, pass: Pass) {
         let (took, cleaning) = (ctx.now - pass.began, ctx.map.globals.cleaning);
-        self.victims.passed(self.effort.moved_bytes, took, self.effort.given);
         if pass.walks && self.effort.aim == Aim::Space {
             self.rests_until =
                 ctx.now + (took * REST.0).min(cleaning.longest_pass() / 2).min(REST.1);
@@ -365,6 +377,9 @@ impl Cleaner {
         });
         self.effort.share.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
+        if is_counted && self.effort.is_overdue(ctx.now) && self.cutting.proposal_due(ctx.now) {
+            self.cut_short(ctx, pass);
+        }
         // An answer is long, so there are few. But a shard that cannot be walked must not keep back the rest.
         let is_due = is_counted || ctx.now - self.walked.max(pass.began) >= REPEAT;
         if let Some(name) = pass.survey.filter(|_| !is_surveyed && is_due) {

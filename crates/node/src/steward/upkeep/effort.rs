@@ -21,6 +21,8 @@ const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
 /// The end of a pass takes some round trips. They are taken off its time, up to this share of it.
 const MOST_LAG: f64 = 2.0 / 3.0;
+/// No pass is overdue before this long, or before so many times those round trips.
+const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
 /// The least multiples at any time, while replicas are missing and while puts wait.
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 2.0;
@@ -89,11 +91,10 @@ pub struct Effort {
     /// The work that all its records will be, by the inventory, and their bytes.
     expected: u64,
     expected_bytes: u64,
-    pub moved_bytes: u64,
     pub aim: Aim,
     /// When it began, and the time that it has.
     began: Moment,
-    pub given: Duration,
+    given: Duration,
     /// The multiple that repair has now. When that was set, and the node's busy time by then.
     repair_pace: f64,
     paced: (Moment, u64),
@@ -122,7 +123,7 @@ impl Effort {
             self.repair_pace = REPAIRING;
         }
         (self.expected, self.expected_bytes) = (records * RECORD + bytes * BYTE, bytes);
-        (self.aim, self.began, self.moved_bytes) = (aim, ctx.now, 0);
+        (self.aim, self.began) = (aim, ctx.now);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
     }
 
@@ -179,6 +180,11 @@ impl Effort {
         self.repair_pace
     }
 
+    /// Whether the pass has had twice its time, and so long that ending it costs little beside that.
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.share.lag() * OVERDUE.1)
+    }
+
     /// Whether it is time for more work. If not, it asks for a poll.
     pub fn is_due(&self, ctx: &mut Context) -> bool {
         let due = self.pace.free_at() <= ctx.now;
@@ -206,8 +212,7 @@ impl Effort {
         }
         self.share.begin(count, bytes, now);
         (self.records, self.moving) = (self.records + count as u64, self.moving + work);
-        (self.room, self.moved_bytes) =
-            (self.room.saturating_sub(work), self.moved_bytes + u64::from(bytes));
+        self.room = self.room.saturating_sub(work);
         self.pace.spend(self.since, work, self.speed);
     }
 }

@@ -14,6 +14,7 @@ use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::context::purpose::Purpose;
@@ -68,6 +69,18 @@ impl Moves {
 
     pub fn has_unbegun(&self) -> bool {
         !(self.found.is_empty() && self.zones.is_empty())
+    }
+
+    /// The segments that have records whose relocation has not begun.
+    pub fn unfinished(&self) -> FxHashSet<SegmentId> {
+        let listed = self.zones.iter().map(|(segment, _)| *segment);
+        listed.chain(self.found.iter().map(|item| item.segment)).collect()
+    }
+
+    /// Begins nothing more in segments that are not `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(SegmentId) -> bool) {
+        self.zones.retain(|(segment, _)| wanted(*segment));
+        self.found.retain(|item| wanted(item.segment));
     }
 
     /// How many have begun and not ended, apart from those that key queues have.

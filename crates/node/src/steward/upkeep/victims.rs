@@ -1,22 +1,15 @@
 //! The queue of victims as this steward sees it, and which of them its passes have taken.
 
-use std::time::Duration;
-
 use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_map::SegmentState;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
-use crate::steward::log::inventory::Inventory;
-
-/// A steward that has needed longer than this, and twice what it was given, takes less in its next pass. A victim
-/// in which it has nothing then waits no longer than that for its word. A pause or a failover takes less.
-const LONGEST_PASS: Duration = Duration::from_secs(1);
 
 struct Queued {
     /// The map in which this node first saw it so.
     seen: MapVersion,
-    /// The number of the first pass that took it. All later ones do, since they may have shards that were not in that.
+    /// The number of the first pass that has kept it. All later ones do, since they may have shards that were not in that.
     taken: Option<u64>,
 }
 
@@ -24,8 +17,6 @@ struct Queued {
 pub struct Victims {
     all: FxHashMap<SegmentId, Queued>,
     withdrawn: MapVersion,
-    /// The most live bytes that a pass takes, once one has been too long.
-    most_bytes: Option<u64>,
 }
 
 impl Victims {
@@ -80,52 +71,24 @@ impl Victims {
             .any(|row| row.state == SegmentState::Forfeit)
     }
 
-    /// Takes victims for a pass, and says whether any is left. A slow steward takes those in which it has nothing,
-    /// and the oldest others. One that has to walk its index anyway takes all.
-    pub fn take(&mut self, pass: u64, inventory: &mut Inventory, walks: bool) -> bool {
-        let mut left = self.most_bytes.filter(|_| !walks).unwrap_or(u64::MAX).max(1);
-        let untaken = self.all.iter_mut().filter(|(_, it)| it.taken.is_none());
-        let mut untaken = Vec::from_iter(untaken.map(|(id, it)| (inventory.live_in(*id), *id, it)));
-        untaken.sort_unstable_by_key(|(live, id, it)| (it.seen, *live, *id));
-        untaken.retain_mut(|(live, _, it)| {
-            it.taken = (left > 0 || *live == 0).then_some(pass);
-            left = left.saturating_sub(*live);
-            it.taken.is_none()
-        });
-        !untaken.is_empty()
+    /// Takes all for a pass, and gives them with the oldest first. Every steward so empties the same ones first.
+    pub fn take(&mut self, pass: u64) -> Vec<SegmentId> {
+        self.all.values_mut().for_each(|it| _ = it.taken.get_or_insert(pass));
+        let mut all = Vec::from_iter(self.ids());
+        all.sort_unstable_by_key(|id| (self.all[id].seen, *id));
+        all
     }
 
-    /// Takes note that a pass which was `given` some time `took` this long to move so many bytes.
-    pub fn passed(&mut self, bytes: u64, took: Duration, given: Duration) {
-        let longest = LONGEST_PASS.max(2 * given);
-        let in_time = (bytes as f64 * longest.div_duration_f64(took)) as u64;
-        self.most_bytes = match took > longest {
-            true if bytes > 0 => Some(in_time),
-            _ => self.most_bytes.map(|most| most.max(in_time)),
-        };
+    /// Whether a victim that no report has had would be in the next, if the pass left these for later.
+    pub fn gains_without(&self, pass: u64, left: &FxHashSet<SegmentId>) -> bool {
+        let mut new = self.all.iter().filter(|(_, it)| it.taken.is_none_or(|taken| taken == pass));
+        new.any(|(id, _)| !left.contains(id))
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use hotshard_format::Fingerprint;
-    use hotshard_format::ids::ShardId;
-
-    use super::*;
-    use crate::steward::log::inventory::Item;
-
-    #[test]
-    fn a_slow_steward_takes_its_oldest_victims_and_all_in_which_it_has_nothing() {
-        let (mut victims, mut inventory) = (Victims::default(), Inventory::default());
-        for (nth, live) in (0..).zip([100, 100, 100, 0, 100]) {
-            let (segment, of) = (SegmentId(nth), Fingerprint::new(ShardId(0), 1));
-            victims.all.insert(segment, Queued { seen: MapVersion(nth.into()), taken: None });
-            inventory.add(Item { segment, offset: 0, size: 8, of }, live);
+    /// Takes those of these victims out of the pass that were in no earlier one.
+    pub fn leave(&mut self, pass: u64, left: &FxHashSet<SegmentId>) {
+        for (_, it) in self.all.iter_mut().filter(|(id, _)| left.contains(id)) {
+            it.taken.take_if(|taken| *taken == pass);
         }
-        victims.passed(1500, 10 * LONGEST_PASS, Duration::ZERO);
-        assert!(victims.take(1, &mut inventory, false));
-        assert_eq!(victims.taken(), [0, 1, 3].map(SegmentId));
-        victims.passed(200, LONGEST_PASS / 2, Duration::ZERO);
-        assert!(!victims.take(2, &mut inventory, false));
     }
 }

@@ -18,17 +18,14 @@ const MISSED_FOR_RECORD: u32 = 16;
 const WALK_SECONDS: (f64, f64) = (0.01, 0.1);
 /// The least and the most bytes that are relocated in a second. The most is 400,000 records.
 const RELOCATION_RATES: (f64, f64) = (12e6, 150e6);
-
-/// The time that a slow steward allows itself for one pass.
-const LONGEST_PASS: Duration = Duration::from_secs(1);
+const OVERDUE: Duration = Duration::from_millis(200);
 
 struct Pass {
     as_of: MapVersion,
     /// The share of it that is left, and the records that it had to move at first.
     left: f64,
     found: usize,
-    /// The share that it has of the records in all victims.
-    share: f64,
+    steps: u32,
     searched: u32,
     victims: BTreeSet<SegmentId>,
     to_move: Vec<usize>,
@@ -39,7 +36,7 @@ pub struct Steward {
     pub shards: BTreeSet<ShardId>,
     pub counters: Counters,
     pub is_stuck: bool,
-    /// The least time that it takes to empty the victims that are queued at any moment.
+    /// The least time that a whole pass takes.
     pub slowness: Duration,
     /// The steps of its search for an awaited slot's record in each pass, and how many of them it can take.
     pub search: (u32, u32),
@@ -54,8 +51,6 @@ pub struct Steward {
     is_wanted: bool,
     /// The last survey, and the shards that it has answered that for.
     surveyed: (MapVersion, BTreeSet<ShardId>),
-    /// The version that queued each victim.
-    queued: BTreeMap<SegmentId, MapVersion>,
     unwritten: Option<Vec<usize>>,
 }
 
@@ -234,7 +229,13 @@ impl Steward {
             return None;
         }
         self.relocate(&mut pass, map, world);
-        if !pass.to_move.is_empty() || pass.left > 0.0 {
+        pass.steps += 1;
+        // One that is overdue leaves what it has not emptied to the next, unless a relocation is stuck.
+        let is_overdue = STEP * pass.steps > (2 * cleaning.usual_pass()).max(OVERDUE);
+        if is_overdue && pass.to_move.len() <= (pass.left * pass.found as f64) as usize {
+            let homes = pass.to_move.drain(..).filter_map(|key| world.records.homes[key]);
+            homes.for_each(|(id, _)| self.is_wanted |= pass.victims.remove(&id));
+        } else if !pass.to_move.is_empty() || pass.left > 0.0 {
             self.pass = Some(pass);
             return None;
         }
@@ -254,29 +255,15 @@ impl Steward {
         all.filter_map(|(shard, key)| Some((shard, key, world.records.homes[key]?.0)))
     }
 
-    /// A slow steward takes the oldest victims, and those in which it has nothing.
-    fn begin_pass(&mut self, map: &Map, world: &World) -> Pass {
+    fn begin_pass(&self, map: &Map, world: &World) -> Pass {
         let victims = map.all_segments().filter(|(_, row)| row.state.is_victim());
-        let mut keys = BTreeMap::from_iter(victims.map(|(id, _)| (id, Vec::new())));
-        self.queued =
-            keys.keys().map(|id| (*id, *self.queued.get(id).unwrap_or(&map.version))).collect();
-        for (_, key, id) in self.records(map, world).take_while(|_| !self.queued.is_empty()) {
-            keys.entry(id).and_modify(|keys| keys.push(key));
-        }
-        let all: usize = keys.values().map(Vec::len).sum();
-        let most = all as f64 * LONGEST_PASS.div_duration_f64(self.slowness);
-        let mut keys = Vec::from_iter(keys);
-        keys.sort_by_key(|(id, _)| self.queued[id]);
-        let (mut victims, mut to_move) = (BTreeSet::new(), Vec::new());
-        for (id, keys) in keys {
-            if keys.is_empty() || (to_move.len() as f64) < most {
-                victims.insert(id);
-                to_move.extend(keys);
-            }
-        }
-        self.is_wanted = to_move.len() < all;
-        let (found, share) = (to_move.len(), to_move.len() as f64 / all.max(1) as f64);
-        Pass { as_of: map.version, left: 1.0, found, share, searched: 0, victims, to_move }
+        let victims = BTreeSet::from_iter(victims.map(|(id, _)| id));
+        let all = self.records(map, world).take_while(|_| !victims.is_empty());
+        let mut to_move = Vec::from_iter(all.filter(|(.., id)| victims.contains(id)));
+        to_move.sort_by_key(|(.., id)| *id);
+        let to_move = Vec::from_iter(to_move.into_iter().map(|(_, key, _)| key));
+        let found = to_move.len();
+        Pass { as_of: map.version, left: 1.0, found, steps: 0, searched: 0, victims, to_move }
     }
 
     fn relocate(&mut self, pass: &mut Pass, map: &Map, world: &mut World) {
@@ -288,7 +275,7 @@ impl Steward {
         // A pass that is held up by a record does not run ahead.
         pass.left = pass.left.max((keys.len() as f64 - 1.0) / pass.found.max(1) as f64);
         let speed = (1.0 / map.globals.cleaning.usual_pass().as_secs_f64()).clamp(least, fastest);
-        let most = 1.0 / (self.slowness.as_secs_f64() * pass.share);
+        let most = 1.0 / self.slowness.as_secs_f64();
         pass.left -= speed.min(most) * STEP.as_secs_f64();
         let later = (pass.left * pass.found as f64) as usize;
         keys.retain(|key| *key < world.records.homes.len());
