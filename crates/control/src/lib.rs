@@ -10,6 +10,7 @@ mod config;
 mod control;
 mod feed;
 mod io;
+mod judge;
 mod leader;
 mod leases;
 mod overview;

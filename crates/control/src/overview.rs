@@ -147,7 +147,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
             cache_bytes: report.cache_bytes,
             copy_bytes: report.copy_bytes,
             counters: report.counters,
-            round_trip: view.group.lateness.of_member(id).into(),
+            round_trip: view.group.judge.of_member(id),
         }
     });
     list.collect()
@@ -167,7 +167,7 @@ fn servers(view: View) -> Vec<ServerStatus> {
             used_bytes: row.region_bytes - view.state.pool.arenas[&id].free_bytes(),
             segments: held(Kind::Segment),
             tables: held(Kind::Tables),
-            round_trip: view.group.lateness.of_server(id).into(),
+            round_trip: view.group.judge.of_server(id),
         }
     });
     list.collect()

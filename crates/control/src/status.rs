@@ -1,7 +1,7 @@
 //! The cluster as an operator sees it. Only the leader knows the loads.
 
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_format::lateness::{Reading, Verdict};
+use hotshard_format::lateness::Reading;
 use hotshard_map::{Counters, Map, MemberState, Rack, Side, Space};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -135,10 +135,10 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn new(reading: Option<Reading>, verdict: Verdict) -> Self {
+    pub fn new(reading: Option<Reading>, late: bool) -> Self {
         let micros = reading.map(|it| it.own.as_micros() as u64);
         let peers_micros = reading.map(|it| it.peers.as_micros() as u64);
-        Self { micros, peers_micros, late: verdict.is_late() }
+        Self { micros, peers_micros, late }
     }
 
     /// What to say of the part, if it is late.

@@ -2,7 +2,7 @@
 //!
 //! A [`Timing`] turns the times that a part's answers took into one. A [`Reading`] holds that against the
 //! part's peers, and decides what costs nothing to undo, such as which replica to read. A [`Verdict`]
-//! follows the readings over time, and decides what is costly, such as taking the part's work away.
+//! follows the readings over time, for whoever decides what is costly, such as taking the part's work away.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::time::Moment;
 
-/// The delay that does not matter on a link. A lookup takes two round trips, and an auction 10 ms.
+/// The delay for which no node avoids a server. A lookup takes two round trips, and an auction 10 ms.
 pub const LINK_SLACK: Duration = Duration::from_millis(4);
 /// The same for a coordinator's disk. A failover takes about eight syncs, and has a second to spare.
 pub const DISK_SLACK: Duration = Duration::from_millis(25);
@@ -21,17 +21,18 @@ const TIMES: u32 = 3;
 const ROUND: Duration = Duration::from_millis(50);
 /// The middle one of this many rounds counts.
 pub const ROUNDS: usize = 3;
-/// A part is condemned after it has been late for this long, which is when a dead one is reported.
-const CONFIRM: Duration = Duration::from_millis(200);
-/// That holds for a delay of this many times the slack, or more. A smaller one must last longer in proportion.
-const GRAVE: u32 = 10;
-/// Promptness makes up for lateness at this fraction of the rate, so lateness that comes and goes adds up.
-const FORGIVING: u32 = 8;
+/// The least harm for which a part is condemned, which is the silence for which a dead one is reported.
+pub const CONFIRM: Duration = Duration::from_millis(200);
+/// Harm is forgiven at this fraction of the fastest rate at which it can grow. So lateness that comes and goes
+/// adds up, and a slight delay never does.
+pub const FORGIVING: u32 = 16;
 /// For how long a condemned part must be prompt. Each relapse doubles that, up to this many times.
 const FIRST_TERM: Duration = Duration::from_secs(3);
 const DOUBLINGS: u32 = 6;
-/// Relapses are forgotten after this long without one.
-const REMEMBERED: Duration = FIRST_TERM.saturating_mul(2 << DOUBLINGS);
+/// Relapses are forgotten after this long without one, or after twice the last term if that is longer.
+const REMEMBERED: Duration = Duration::from_secs(30);
+/// Harm stops growing here, so that it can be forgiven within minutes.
+const MOST_HARM: Duration = Duration::from_secs(20);
 
 /// How long a part's answers have lately taken: the middle one of the means of three rounds.
 ///
@@ -124,50 +125,117 @@ impl Reading {
     pub fn is_prompt(self, slack: Duration) -> bool {
         !Self { own: self.own + self.excess(), ..self }.is_late(slack)
     }
+
+    /// An excess of `severe` does the most harm. `blame` is from 0 to 1, and is less the better the part's own
+    /// work explains its delay. That keeps it from being condemned, but does not release it.
+    pub fn finding(self, slack: Duration, severe: Duration, blame: f64) -> Finding {
+        if self.is_late(slack) {
+            Finding::Late { gravity: blame * self.excess().div_duration_f64(severe).min(1.0) }
+        } else if self.is_prompt(slack) {
+            Finding::Prompt
+        } else {
+            Finding::Unclear
+        }
+    }
 }
 
-/// Whether a part is so lastingly late that the cluster should do without it.
+/// What one reading shows, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Finding {
+    Prompt,
+    Unclear,
+    /// `gravity` is the harm that it does in a unit of time, from 0 to 1.
+    Late {
+        gravity: f64,
+    },
+}
+
+impl Finding {
+    pub fn is_late(self) -> bool {
+        matches!(self, Self::Late { .. })
+    }
+}
+
+/// The harm that a part has done, and whether the cluster should do without it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Verdict {
-    /// The lateness that promptness has not made up for.
-    debt: Duration,
+    /// The harm that has not been forgiven, and for how long the part was late in doing it.
+    harm: Duration,
+    lasted: Duration,
     /// While it is condemned, for how much longer it has to be prompt.
     to_serve: Option<Duration>,
-    /// How often it has lately been condemned, and how long it is since that ended.
+    /// How often it has lately been condemned or has failed, and how long it has been well since.
     times: u32,
     well_for: Duration,
 }
 
 impl Verdict {
-    pub fn is_late(&self) -> bool {
+    pub fn is_condemned(&self) -> bool {
         self.to_serve.is_some()
     }
 
-    /// Takes in a reading that has held for `span`. `blame` is from 0 to 1, and is less the better the
-    /// part's own work explains its delay. That keeps it from being condemned, but does not release it.
-    pub fn note(&mut self, reading: Reading, slack: Duration, blame: f64, span: Duration) {
-        let is_late = reading.is_late(slack);
-        if let Some(left) = self.to_serve {
-            let served = if reading.is_prompt(slack) { span } else { Duration::ZERO };
-            self.to_serve = if is_late { Some(self.term()) } else { left.checked_sub(served) };
-            return;
+    /// The time of the gravest lateness that would have done as much harm.
+    pub fn harm(&self) -> Duration {
+        self.harm
+    }
+
+    pub fn lasted(&self) -> Duration {
+        self.lasted
+    }
+
+    /// One for a part with a clean record, and doubled by each relapse.
+    pub fn backoff(&self) -> u32 {
+        1 << self.times.min(DOUBLINGS + 1)
+    }
+
+    /// Takes in a finding that has held for `span`.
+    pub fn note(&mut self, finding: Finding, span: Duration) {
+        if let Finding::Late { gravity } = finding {
+            self.harm = MOST_HARM.min(self.harm + span.mul_f64(gravity));
+            self.lasted += span;
         }
-        self.well_for += span;
-        if self.well_for >= REMEMBERED {
-            self.times = 0;
+        self.harm = self.harm.saturating_sub(span / FORGIVING);
+        if self.harm.is_zero() {
+            self.lasted = Duration::ZERO;
         }
-        let blamed = span.mul_f64(if is_late { blame } else { 0.0 });
-        let gravity = reading.excess().div_duration_f64(GRAVE * slack).min(1.0);
-        self.debt = (self.debt + blamed.mul_f64(gravity))
-            .saturating_sub(span.saturating_sub(blamed) / FORGIVING);
-        if self.debt >= CONFIRM {
-            *self = Self { times: self.times + 1, ..Self::default() };
-            self.to_serve = Some(self.term());
+        match (self.to_serve, finding) {
+            (Some(_), Finding::Late { .. }) => self.restart_term(),
+            (Some(left), Finding::Prompt) if left > span => self.to_serve = Some(left - span),
+            (Some(_), Finding::Prompt) => self.pardon(),
+            (Some(_), Finding::Unclear) => {}
+            (None, _) => {
+                self.well_for += span;
+                if self.well_for >= REMEMBERED.max(2 * self.term()) {
+                    self.times = 0;
+                }
+            }
         }
     }
 
+    pub fn condemn(&mut self) {
+        (self.times, self.well_for) = (self.times + 1, Duration::ZERO);
+        self.to_serve = Some(self.term());
+    }
+
+    /// Has a part that is condemned serve all its term again.
+    pub fn restart_term(&mut self) {
+        self.to_serve = self.to_serve.map(|_| self.term());
+    }
+
+    /// Ends its term, but keeps its record.
+    pub fn pardon(&mut self) {
+        *self = Self { times: self.times, ..Self::default() };
+    }
+
+    /// Becomes the verdict on the next life of a part whose `last` has ended. One failure alone condemns nobody.
+    pub fn succeed(&mut self, last: Self, has_failed: bool) {
+        *self =
+            Self { times: self.times.max(last.times) + u32::from(has_failed), ..Self::default() };
+        self.to_serve = (self.times > 1).then(|| self.term());
+    }
+
     fn term(&self) -> Duration {
-        FIRST_TERM * (1 << (self.times - 1).min(DOUBLINGS))
+        FIRST_TERM * self.backoff() / 2
     }
 }
 
@@ -206,9 +274,14 @@ mod tests {
             }
             let open = under_way.iter().map(|(asked, _)| moment(*asked));
             let (own, was_late) =
-                (timing.usual_by(moment(now), open).unwrap_or_default(), verdict.is_late());
-            verdict.note(Reading { own, peers: step / 5 }, LINK_SLACK, 1.0, step);
-            changes.extend((verdict.is_late() != was_late).then_some(now));
+                (timing.usual_by(moment(now), open).unwrap_or_default(), verdict.is_condemned());
+            let finding =
+                Reading { own, peers: step / 5 }.finding(LINK_SLACK, 10 * LINK_SLACK, 1.0);
+            verdict.note(finding, step);
+            if !verdict.is_condemned() && verdict.harm() >= CONFIRM {
+                verdict.condemn();
+            }
+            changes.extend((verdict.is_condemned() != was_late).then_some(now));
         }
         changes
     }
@@ -220,7 +293,7 @@ mod tests {
 
     #[test]
     fn the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back() {
-        for (delay, within) in [(5, 2000), (20, 600), (100, 400), (400, 700)] {
+        for (delay, within) in [(5, 3500), (20, 700), (100, 400), (400, 700)] {
             let changes = changes(|now| if (1000..9000).contains(&now) { delay } else { 0 });
             assert!(matches!(changes[..], [_, 12_000..13_000]), "{delay}: {changes:?}");
             assert!(changes[0] <= 1000 + within, "{delay}: {changes:?}");

@@ -76,12 +76,22 @@ pub struct Reach {
     pub is_guest: bool,
     /// Its links to the servers that have answered, down ones too.
     pub links: Vec<PoolLink>,
-    /// What `stall` is in most tenths of a second. Its round trips include as much of its own making.
-    pub usual_stall: Duration,
+    pub strain: Strain,
     /// The members that it reaches only through a third.
     pub relayed_peers: Vec<Incarnation>,
     /// The members that can be stewards and are not prompt towards it, each beside the rest.
     pub slow_peers: Vec<(Incarnation, Reading)>,
+}
+
+/// How hard a member's thread has lately found its work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strain {
+    /// By how much the thread would have been late for a request that came at a random moment, in most tenths of a
+    /// second. Its own long turns count, and so does time for which it was kept from running.
+    pub wait: Duration,
+    pub busy_percent: u8,
+    /// What it has served as a steward.
+    pub requests_per_s: u64,
 }
 
 /// How a member's link to a memory server has lately done.
@@ -164,8 +174,6 @@ pub struct Report {
     pub micros: u64,
     /// The part of that time in which the node worked or was kept from its work, socket calls aside.
     pub busy_micros: u64,
-    /// How long a request that came at a random moment would have waited for the node's next pool round.
-    pub wait_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
     /// About how many lookups it made in each shard's tables, which no steward saw. Those that ran out of time count too.

@@ -10,7 +10,6 @@ use super::TURN;
 use super::board::{Board, DWELL, Node, Piece};
 use super::pressure::{Gauge, work};
 use super::ration::Ration;
-use super::rescue::takers;
 
 /// Balancing starts when a node's pressure stays above the mean by a margin, and then goes on down to
 /// [`EVEN`]. The gap between the two is what keeps a settled placement still.
@@ -50,9 +49,12 @@ const STANDS_OUT: f64 = 2.0;
 /// cannot move again. So in choosing among takers, their new shards count this many times more.
 const DOUBT: f64 = 2.0;
 
-/// The CPU time of a move: a fixed part, and the reading of the table.
+/// The CPU time of a move: a fixed part, each member's following of the map, and the reading of the table.
 const MOVE_SECONDS: f64 = 200e-6;
+const MEMBER_SECONDS: f64 = 10e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
+/// A node that is busy for this share of its time has none left.
+const FULL: f64 = 0.9;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -89,7 +91,7 @@ fn chance(node: &Node, gauge: &Gauge, jitter: f64) -> f64 {
 }
 
 /// Whether a hot set explains a node's pressure.
-pub(super) fn is_hot(node: &Node, gauge: &Gauge) -> bool {
+fn is_hot(node: &Node, gauge: &Gauge) -> bool {
     let has_heat = || match node.shards.len() {
         ..FEW_SHARDS => gauge.is_steady(),
         _ => node.skew() > SKEW + SKEW_JITTERS * gauge.jitter,
@@ -97,19 +99,35 @@ pub(super) fn is_hot(node: &Node, gauge: &Gauge) -> bool {
     work(node.newest_load / gauge.node_load) > EVEN && has_heat()
 }
 
-/// Whether taking `relief` of a CPU off the more pressed of two nodes is worth moving a shard. The
-/// relief comes at once, however long the table takes to load, and must repay that before the shard
-/// may move again.
-fn pays(piece: &Piece, relief: f64) -> bool {
+/// The mean length of the queue at a node that is this busy, as in M/M/1, and its slope. Beyond [`FULL`] it goes on
+/// in a straight line, since a real node refuses what it cannot carry.
+fn queue(busy: f64) -> (f64, f64) {
+    let idle = 1.0 - busy.min(FULL);
+    let slope = idle.powi(-2);
+    ((1.0 - idle) / idle + slope * (busy - FULL).max(0.0), slope)
+}
+
+/// Whether a move saves requests more waiting than it causes them, before the shard may move again. Each node is
+/// given by its share of busy time before the move and after it.
+///
+/// Moved work is no less work, so all the gain is that it waits in a shorter queue. That comes at once, however long the
+/// table takes to load. The move's own work joins the taker's queue.
+fn pays(piece: &Piece, giver: [f64; 2], taker: [f64; 2], members: usize) -> bool {
+    let growth = |[before, after]: [f64; 2]| queue(after).0 - queue(before).0;
     let bytes = if piece.owned { piece.table_bytes as f64 } else { 0.0 };
-    relief * DWELL.as_secs_f64() > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
+    let work = MOVE_SECONDS + MEMBER_SECONDS * members as f64 + bytes / CPU_BYTES_PER_SECOND;
+    -(growth(giver) + growth(taker)) * DWELL.as_secs_f64() > work * queue(taker[1]).1
 }
 
 impl Balancer {
+    /// Drops the evidence, and ends any balancing that is under way.
+    pub fn forget(&mut self) {
+        (self.evidence, self.turns_left) = Default::default();
+    }
+
     pub fn plan(&mut self, board: &mut Board, gauge: &Gauge, ration: &mut Ration) {
         if !gauge.loaded {
-            (self.evidence, self.turns_left) = Default::default();
-            return;
+            return self.forget();
         }
         let weigh = |at: usize| {
             let node = &board.nodes[at];
@@ -183,17 +201,28 @@ impl Balancer {
 fn target(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Option<usize> {
     let source = &board.nodes[from];
     let (before, left) = (source.pressure_with(0.0), source.pressure_with(-piece.load()));
-    if gauge.is_slight(piece) || !pays(piece, (before - left) * gauge.busy) || !board.movable(piece)
-    {
+    if gauge.is_slight(piece) || !board.movable(piece) {
         return None;
     }
-    let takers = takers(board, from, piece, gauge).into_iter();
-    let after = |to: usize, doubt: f64| {
-        board.nodes[to].pressure_with(piece.load() + doubt * board.nodes[to].hearsay)
-    };
     let most = left.max(EVEN).max(before - margin(gauge));
-    // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
-    let gains = |after: f64| after <= most && pays(piece, (before - left.max(after)) * gauge.busy);
-    let offers = takers.filter(|to| gains(after(*to, 0.0))).map(|to| (to, after(to, DOUBT)));
+    // One that has just turned slow still has the pressure of a fast one.
+    let is_well = |node: &Node| !node.is_suspect && (node.busy < FULL || gauge.is_saturated());
+    let busy = |pressures: [f64; 2]| pressures.map(|it| it * gauge.busy);
+    let offer = |to: usize| {
+        let taker = &board.nodes[to];
+        let after = taker.pressure_with(piece.load());
+        // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
+        let gains = after <= most
+            && taker.can_take(piece)
+            && is_well(taker)
+            && pays(
+                piece,
+                busy([before, left]),
+                busy([taker.pressure_with(0.0), after]),
+                board.nodes.len(),
+            );
+        gains.then(|| (to, taker.pressure_with(piece.load() + DOUBT * taker.hearsay)))
+    };
+    let offers = board.open().filter(|to| *to != from).filter_map(offer);
     offers.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(to, _)| to)
 }

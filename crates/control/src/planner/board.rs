@@ -9,7 +9,7 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::{Pressure, Strain};
+use super::pressure::Pressure;
 use crate::leader::Reports;
 use crate::state::{Holding, poolable};
 use crate::view::View;
@@ -26,13 +26,13 @@ const INTAKE: u64 = 32 << 20;
 pub(super) struct Node {
     pub id: Incarnation,
     pub draining: bool,
-    /// It gives up its shards, since its round trips are far longer than the others', or some must reach it by relay.
+    /// It gives up its shards, since the judge says so, or some must reach it by relay.
     pub is_relieved: bool,
     /// It takes shards and reports, even if it is too swamped to hear its peers.
     pub serving: bool,
     /// It is also well, so it may be given shards.
     pub open: bool,
-    /// It was lately emptied for being slow, and so is given no shards to relieve others.
+    /// It is late just now, and so is given no shards to relieve others.
     pub is_suspect: bool,
     pub budget: u64,
     pub holding: Holding,
@@ -42,9 +42,8 @@ pub(super) struct Node {
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
-    /// What its last few reports showed, and the load that it had then.
-    pub strain: Strain,
-    pub reported_load: f64,
+    /// The share of its time for which it was busy, by its last few reports.
+    pub busy: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,
     /// Its shards that have no advice outstanding. One with a bequest is left out. So is one with no table to
@@ -137,6 +136,7 @@ impl<'a> Board<'a> {
                     && view.group.has(id)
                     && !view.group.relieves(id)
                     && reports.last(id).is_some(),
+                is_suspect: view.group.judge.suspects(id),
                 budget: member.applicant.index_budget,
                 last_indexes: reports.last_indexes(id).map(|last| last.shard).collect(),
                 ..Node::default()
@@ -155,7 +155,6 @@ impl<'a> Board<'a> {
             node.holding.add(owned, bytes);
             node.load += piece.load();
             node.newest_load += f64::from(heat.newest.load(owned));
-            node.reported_load += if advised.is_some() { 0.0 } else { piece.load() };
             let is_new = advised.is_some() || view.moves.within(id, ARRIVING, view.now);
             node.hearsay += if is_new { piece.load() } else { 0.0 };
             node.variance += f64::from(heat.quick.variance(owned));

@@ -9,7 +9,6 @@ mod ownership;
 mod pressure;
 mod rank;
 mod ration;
-mod rescue;
 mod reserves;
 mod spread;
 mod trade;
@@ -33,7 +32,6 @@ use ownership::Fitter;
 use pressure::Gauge;
 use rank::Ranker;
 use ration::Ration;
-use rescue::Rescuer;
 use reserves::Reserves;
 use spread::Filler;
 use trade::Trader;
@@ -46,6 +44,9 @@ const RANK_TURNS: u64 = 10;
 const RELAXED: f64 = 0.15;
 /// Advice that is not followed by then is planned afresh.
 const ADVICE_LAPSES: Duration = Duration::from_secs(1);
+/// The writes that waited for a failover are served in a burst, which looks like a hot set. Only shards that have to
+/// leave their nodes move for this long.
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Planner {
@@ -56,13 +57,14 @@ pub(crate) struct Planner {
     filler: Filler,
     fitter: Fitter,
     ranker: Ranker,
-    rescuer: Rescuer,
     reserves: Reserves,
     trader: Trader,
     ration: Ration,
     /// The buckets of all tables, and until when they count as growing.
     buckets: (u64, Awake),
     outstanding: BTreeMap<ShardId, (Advice, Awake)>,
+    servers_in_use: usize,
+    settles_at: Awake,
     next_turn: Awake,
     turns: u64,
 }
@@ -118,21 +120,33 @@ impl Planner {
         view.awake < *until
     }
 
+    /// Whether the last failure is so long past that the loads show the traffic again, and not its backlog.
+    fn has_settled(&mut self, view: View) -> bool {
+        let is_orphaned = view.state.holdings().any(|(id, _)| !view.state.may_propose(id));
+        let in_use = view
+            .map
+            .servers
+            .iter()
+            .filter(|(id, row)| row.up && view.group.uses(**id) != Some(false));
+        let in_use = in_use.count();
+        if is_orphaned || in_use < std::mem::replace(&mut self.servers_in_use, in_use) {
+            self.settles_at = view.awake + AFTER_FAILURE;
+            self.balancer.forget();
+        }
+        view.awake >= self.settles_at
+    }
+
     fn plan(&mut self, board: &mut Board) {
         let policy = board.view.state.policy;
         let by_pressure =
             policy == Policy::Planner && self.gauge.loaded && self.gauge.busy >= RELAXED;
         // While a node is dead or dying, its shards are about to land on the others.
-        let calm = board.view.state.holdings().all(|(id, _)| {
-            board.nodes.iter().any(|node| node.id == id && (node.serving || node.draining))
-        });
+        let has_settled = self.has_settled(board.view);
+        let calm = has_settled
+            && board.view.state.holdings().all(|(id, _)| {
+                board.nodes.iter().any(|node| node.id == id && (node.serving || node.draining))
+            });
         spread::drain(board, policy != Policy::Pooled);
-        if policy == Policy::Planner {
-            for (id, is_excused) in self.rescuer.plan(board, &self.gauge, &mut self.ration) {
-                self.balancer.relieved.insert(id);
-                self.reserves.slow.extend((!is_excused).then_some(id));
-            }
-        }
         match policy {
             Policy::Planner if calm && !self.fitter.catching_up() => {
                 self.balancer.plan(board, &self.gauge, &mut self.ration)
@@ -140,11 +154,17 @@ impl Planner {
             Policy::Rank if self.turns.is_multiple_of(RANK_TURNS) => self.ranker.plan(board),
             _ => {}
         }
+        // Shards go back to a node that was late only once the others need its help.
+        let is_needed = self.gauge.is_live && self.gauge.is_saturated();
+        let judge = &board.view.shared.group.judge;
         let is_spared = |node: &Node| {
             self.balancer.relieved.contains(&node.id)
-                || by_pressure && rescue::is_swamped(node, &self.gauge)
+                || judge.has_emptied(node.id) && !is_needed
+                || node.is_suspect
         };
-        self.filler.plan(board, by_pressure, is_spared);
+        if has_settled {
+            self.filler.plan(board, by_pressure, is_spared);
+        }
         match policy {
             Policy::Pooled => ownership::pool_all(board),
             Policy::Static => self.fitter.plan(board, false),
@@ -152,7 +172,9 @@ impl Planner {
             Policy::Planner => {
                 self.fitter.plan(board, true);
                 let ration = self.tables_grow(board.view).then_some(&mut self.ration);
-                ownership::rehome(board, by_pressure, ration);
+                if has_settled {
+                    ownership::rehome(board, by_pressure, ration);
+                }
                 if calm && self.gauge.loaded && self.gauge.is_steady() {
                     self.trader.plan(board, &self.fitter, balance::tolerated(&self.gauge));
                 }

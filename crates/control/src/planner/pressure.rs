@@ -24,8 +24,8 @@ const OUTLIER: f64 = 0.2;
 const CHANGE: f64 = 4.0;
 /// Below this mean share of busy time, it shows timers more than requests.
 const IDLE: f64 = 0.02;
-/// The weight of the newest report in a node's strain.
-const STRAIN_WEIGHT: f64 = 0.4;
+/// The weight of the newest report in a node's share of busy time.
+const BUSY_WEIGHT: f64 = 0.4;
 /// The weight of the newest reports in the jitter, as it rises and as it falls. One shift must not
 /// raise it much, nor one lull lower it.
 const JITTER_WEIGHTS: (f64, f64) = (0.1, 0.05);
@@ -55,16 +55,6 @@ impl Pressure {
     pub fn at(self, load: f64) -> f64 {
         self.base + self.slope * load
     }
-}
-
-/// How hard a node finds its work.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Strain {
-    /// The share of its time.
-    pub busy: f64,
-    /// How long requests wait for it, in seconds. A slow node keeps up by taking more of them at once,
-    /// so this rises long before its busy time does.
-    pub wait: f64,
 }
 
 /// The logarithm of a node's busy time for a unit of work, where zero is usual.
@@ -104,10 +94,10 @@ pub(super) struct Gauge {
     loaded_turns: u32,
     /// For how many more turns the traffic is remembered to have been unsteady.
     shaken: u32,
-    /// For each node, its strain and its newest load over the mean.
-    recent: BTreeMap<Incarnation, (Strain, f64)>,
-    /// What half of the nodes stay within.
-    pub typical: Strain,
+    /// For each node, its share of busy time and its newest load over the mean.
+    recent: BTreeMap<Incarnation, (f64, f64)>,
+    /// The share of busy time that half of the nodes stay within.
+    pub typical: f64,
     /// The mean load of a node, and of a shard.
     pub node_load: f64,
     shard_load: f64,
@@ -123,15 +113,12 @@ impl Gauge {
     pub fn measure(&mut self, board: &mut Board, heat: &Heat, reports: &Reports) {
         let view = board.view;
         self.costs.retain(|id, _| view.map.members.contains_key(id));
-        let strain = |id| {
-            let report = reports.last(id)?;
-            Some(Strain { busy: busy_share(report), wait: report.wait_micros as f64 / 1e6 })
-        };
         let serving = || board.nodes.iter().filter(|node| node.serving);
         let mean_load = mean(serving().map(|node| node.load));
         let mean_newest = mean(serving().map(|node| node.newest_load)).max(1.0);
-        let shares: Vec<_> = serving().filter_map(|n| Some((n, strain(n.id)?))).collect();
-        let mean_busy = mean(shares.iter().map(|(_, strain)| strain.busy));
+        let shares: Vec<_> =
+            serving().filter_map(|n| Some((n, busy_share(reports.last(n.id)?)))).collect();
+        let mean_busy = mean(shares.iter().map(|(_, busy)| *busy));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
         let surplus = heat.shards.iter().map(|it| it.direct + it.quick.lookups - it.quick.writes);
@@ -142,7 +129,7 @@ impl Gauge {
         }
         self.recent.retain(|id, _| view.map.members.contains_key(id));
         self.follow(&shares, mean_newest);
-        let samples = shares.iter().map(|(node, Strain { busy, .. })| {
+        let samples = shares.iter().map(|(node, busy)| {
             (node.id, (busy.max(IDLE / 4.0) / work(node.newest_load / mean_newest)).ln())
         });
         let usual = mean(samples.clone().map(|(_, sample)| sample));
@@ -161,24 +148,20 @@ impl Gauge {
             node.newest_load *= mean_load / mean_newest;
             let half = cost(node.id) / mean_use * work(0.0);
             node.pressure = Pressure { base: half, slope: half / mean_load };
-            node.strain = self.recent.get(&node.id).map(|(strain, _)| *strain).unwrap_or_default();
+            node.busy = self.recent.get(&node.id).map_or(0.0, |(busy, _)| *busy);
         }
     }
 
-    /// Takes in each serving node's newest strain and load.
-    fn follow(&mut self, shares: &[(&Node, Strain)], mean_load: f64) {
+    /// Takes in each serving node's newest busy time and load.
+    fn follow(&mut self, shares: &[(&Node, f64)], mean_load: f64) {
         let mut changes = Vec::new();
         for (node, newest) in shares {
             let load = node.newest_load / mean_load;
-            let (strain, before) = self.recent.entry(node.id).or_insert((*newest, load));
-            strain.busy += (newest.busy - strain.busy) * STRAIN_WEIGHT;
-            strain.wait += (newest.wait - strain.wait) * STRAIN_WEIGHT;
+            let (busy, before) = self.recent.entry(node.id).or_insert((*newest, load));
+            *busy += (newest - *busy) * BUSY_WEIGHT;
             changes.push(load - std::mem::replace(before, load));
         }
-        let strains = || shares.iter().map(|(node, _)| self.recent[&node.id].0);
-        let (busy, wait) =
-            (median(strains().map(|it| it.busy)), median(strains().map(|it| it.wait)));
-        self.typical = Strain { busy, wait };
+        self.typical = median(shares.iter().map(|(node, _)| self.recent[&node.id].0));
         // A shift onto a few nodes lowers all the others' shares alike.
         let common = median(changes.iter().copied());
         let sample = median(changes.iter().map(|it| (it - common).abs())) / MEDIAN_CHANGE;
@@ -199,17 +182,11 @@ impl Gauge {
     }
 
     pub fn is_saturated(&self) -> bool {
-        self.typical.busy >= SATURATED
+        self.typical >= SATURATED
     }
 
     pub fn is_slight(&self, piece: &Piece) -> bool {
         piece.load() < SLIGHT * self.shard_load
-    }
-
-    /// How busy a node would be with what it has been given since its reports, and `extra` load.
-    pub fn busy_with(&self, node: &Node, extra: f64) -> f64 {
-        node.strain.busy
-            + self.busy * node.pressure.slope * (node.load + extra - node.reported_load)
     }
 }
 

@@ -34,8 +34,6 @@ pub(super) struct Reserves {
     needed: usize,
     too_busy: Streak,
     refusals: Aged<u64>,
-    /// Members that had to be rescued with no hot set to blame. They count as no steward.
-    pub slow: BTreeSet<Incarnation>,
 }
 
 impl Reserves {
@@ -51,8 +49,7 @@ impl Reserves {
             .fit()
             .filter(can_steward)
             .partition(|id| view.state.holding(*id).shards() > 0);
-        stewards.retain(|id| !self.slow.contains(id));
-        reserves.sort_by_key(|id| (!self.slow.contains(id), budget(id), Reverse(*id)));
+        reserves.sort_by_key(|id| (!view.group.judge.has_emptied(*id), budget(id), Reverse(*id)));
         let index = u128::from(index_bytes(view)) * THIRDS / 3;
         let suffice = |stewards: &[Incarnation]| {
             let budgets = stewards.iter().map(|id| u128::from(budget(id)));
@@ -83,7 +80,6 @@ impl Reserves {
     /// Notes whether the stewards need help. A bulk load keeps any number of them busy.
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
         let view = board.view;
-        self.slow.retain(|id| view.map.members.contains_key(id));
         let reserves = self.list(view);
         let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
         self.refusals.follow(reports.totals.writes_refused, view.awake);
@@ -95,7 +91,7 @@ impl Reserves {
             FOR,
             view.awake,
         ) {
-            let stewards = board.serving().filter(|at| !self.slow.contains(&board.nodes[*at].id));
+            let stewards = board.serving();
             (self.needed, self.too_busy) = ((stewards.count() * 5).div_ceil(4), Streak::default());
         }
     }

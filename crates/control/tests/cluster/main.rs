@@ -5,6 +5,7 @@ mod crowding;
 mod elections;
 mod failures;
 mod grants;
+mod late;
 mod left_out;
 mod model;
 mod names;

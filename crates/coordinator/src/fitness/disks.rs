@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_control::Lateness;
-use hotshard_format::lateness::{DISK_SLACK, Reading, Verdict};
+use hotshard_format::lateness::{CONFIRM, DISK_SLACK, Reading, Verdict};
 use hotshard_format::time::Moment;
 
 use crate::Phase;
@@ -12,6 +12,8 @@ use crate::shared::Shared;
 
 /// An idle disk is written to this often, so that its speed is known before a failover needs it.
 const TRIAL: Duration = Duration::from_secs(1);
+/// With syncs this late, a failover misses its limit.
+const SEVERE: Duration = Duration::from_millis(200);
 
 pub struct Disks {
     verdict: Verdict,
@@ -36,9 +38,13 @@ impl Disks {
         let reading = own.and(Reading::of_each(&times).next());
         let span = now - std::mem::replace(&mut self.reviewed, now);
         if let Some(reading) = reading {
-            self.verdict.note(reading, DISK_SLACK, 1.0, span);
+            self.verdict.note(reading.finding(DISK_SLACK, SEVERE, 1.0), span);
         }
-        shared.monitor.edit().health.disk = Lateness::new(reading, self.verdict);
+        // Giving up the lead costs next to nothing.
+        if !self.verdict.is_condemned() && self.verdict.harm() >= CONFIRM {
+            self.verdict.condemn();
+        }
+        shared.monitor.edit().health.disk = Lateness::new(reading, self.verdict.is_condemned());
         times.sort_unstable();
         let needed = times.get(usize::from(shared.roster.voters()) / 2);
         needed.or(times.last()).copied().unwrap_or_default()

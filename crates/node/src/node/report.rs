@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::lateness::{ROUNDS, most_within};
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, Survey, ToCoordinator};
+use hotshard_map::{Applicant, Reach, Renewal, Report, Strain, Survey, ToCoordinator};
 
 use super::Node;
 use crate::context::Context;
@@ -20,24 +20,34 @@ pub struct Reporter {
     pool_round: Moment,
     /// The longest pool round in the time of each recent report, the present one first.
     pool_rounds: [Duration; 10],
-    /// The sum of the squares of the pool rounds since the last report, in microseconds.
+    /// The sum of the squares of the microseconds by which pool rounds were overdue, since the last report.
     squares: u128,
+    /// The wait in the time of each recent report, the newest first.
+    waits: [Duration; ROUNDS],
 }
 
 impl Reporter {
-    fn time_pool_round(&mut self, began: Moment, now: Moment) {
+    /// The poll that is under way `now` was `due` then. An idle node sleeps until that, which delays nothing.
+    fn time_pool_round(&mut self, began: Moment, due: Moment, now: Moment) {
         let seen = std::mem::replace(&mut self.pool_round, began);
         if seen != Moment::default() {
             self.pool_rounds[0] = self.pool_rounds[0].max(now - seen);
-            self.squares += (began - seen).as_micros().pow(2);
+            self.squares += (now - due).as_micros().pow(2);
         }
     }
 
-    /// It excuses round trips, so it looks no further back than they do. An idle node sleeps between its
-    /// rounds, which delays nothing, so only its busy time can count.
-    fn usual_stall(&self) -> Duration {
-        let recent = most_within(self.pool_rounds.into_iter().take(ROUNDS));
-        recent.unwrap_or_default().min(self.busy - self.busy_reported)
+    /// It looks as far back as round trips do, and as they do leaves a single stall out.
+    fn strain(&mut self, report: &Report) -> Strain {
+        let micros = report.micros.max(1);
+        let wait = std::mem::take(&mut self.squares) / u128::from(2 * micros);
+        self.waits.rotate_right(1);
+        self.waits[0] = Duration::from_micros(wait as u64);
+        let served = report.shards.iter().map(|it| u64::from(it.lookups) + u64::from(it.writes));
+        Strain {
+            wait: most_within(self.waits).unwrap_or_default(),
+            busy_percent: (report.busy_micros * 100 / micros).min(100) as u8,
+            requests_per_s: served.sum::<u64>().saturating_mul(1_000_000) / micros,
+        }
     }
 
     /// The longest recent pool round. Each call forgets the oldest report's.
@@ -80,7 +90,7 @@ impl Node {
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
-        self.reporter.time_pool_round(self.pool_round_began, ctx.now);
+        self.reporter.time_pool_round(self.pool_round_began, self.poll_due, ctx.now);
         let renewal = Renewal {
             member: ctx.is_member().then_some(ctx.me),
             cluster: ctx.map.settings.cluster,
@@ -116,14 +126,15 @@ impl Node {
         // The first report makes a member eligible for shards, so it must name what is out of reach.
         self.life.reports |= ctx.pool.is_known(ctx.now);
         if self.life.reports && self.reporter.every.due(ctx.now, RENEWAL) {
-            let (reach, report) = (self.reach(), Box::new(self.report()));
+            let report = Box::new(self.report());
+            let reach = self.reach(&report);
             self.coordinators.tell_reach(self.ctx.me, reach);
             self.coordinators.tell_leader(&ToCoordinator::Report(self.ctx.me, report));
         }
         renewal
     }
 
-    fn reach(&mut self) -> Reach {
+    fn reach(&mut self, report: &Report) -> Reach {
         let ctx = &self.ctx;
         Reach {
             silent_peers: ctx.peers.suspects(ctx.now),
@@ -131,7 +142,7 @@ impl Node {
             slow_peers: ctx.peers.slow(),
             silent_servers: ctx.pool.silent(ctx.now),
             links: ctx.pool.links(ctx.now),
-            usual_stall: self.reporter.usual_stall(),
+            strain: self.reporter.strain(report),
             stall: self.reporter.stall(),
             writing_to: ctx.pool.writing_to(),
             is_guest: ctx.config.is_guest(),
@@ -145,7 +156,6 @@ impl Node {
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
-            wait_micros: (std::mem::take(&mut reporter.squares) / (2 * micros).max(1)) as u64,
             busy_micros: busy.as_micros() as u64,
             direct: direct.collect(),
             counters: ctx.counters,
@@ -165,15 +175,16 @@ mod tests {
     use crate::Config;
 
     #[test]
-    fn long_turns_are_told_as_soon_as_the_round_trips_that_they_delay() {
-        let (mut reporter, turn) = (Reporter::default(), Duration::from_millis(60));
-        let mut report = || {
-            (reporter.pool_rounds[0], reporter.busy) = (turn, RENEWAL);
-            let usual = reporter.usual_stall();
-            reporter.stall();
-            usual
-        };
-        assert_eq!([report(), report()], [Duration::ZERO, turn]);
+    fn time_off_the_processor_is_told_once_it_recurs_and_sleep_never() {
+        let (mut reporter, mut now) = (Reporter::default(), Moment(1));
+        reporter.time_pool_round(now, now, now);
+        let report = Report { micros: RENEWAL.as_micros() as u64, ..Report::default() };
+        let waits = [0, 0, 80, 0, 0, 80, 80].map(|overdue| {
+            now = now + RENEWAL;
+            reporter.time_pool_round(now, Moment(now.0 - overdue * 1_000_000), now);
+            reporter.strain(&report).wait.as_millis()
+        });
+        assert_eq!(waits, [0, 0, 0, 0, 0, 0, 32]);
     }
 
     #[test]

@@ -5,8 +5,6 @@
 //! wait for evidence, and a leader can tell when another would do better.
 
 mod choice;
-mod lateness;
-mod probation;
 mod search;
 
 use std::cmp::Reverse;
@@ -16,17 +14,16 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::time::{LEASE, RENEWAL};
-use hotshard_map::{PING, Reach, SUSPECT};
+use hotshard_map::{PING, Reach, SUSPECT, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::cleaner::Stock;
 use crate::clock::{Awake, Streak, TICK};
+use crate::judge::{Judge, Means, Testimony};
 use crate::leases::Leases;
 use crate::state::Kind;
 use choice::{Candidate, Choice, Damage, Servers, Worth};
-use lateness::Lateness;
-use probation::Failures;
 
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
@@ -116,17 +113,11 @@ struct Entry {
     /// Until when it gets no work, because coordinators have only just begun to hear it again. That
     /// may be old renewals, which a healed link delivers although the node has long closed it.
     on_trial_until: Option<Awake>,
-    /// For how long it has to be in the group to be given work, since its earlier lives failed.
-    probation: Option<(Duration, Streak)>,
-    /// It is on probation, and others can do the work.
-    is_passed_over: bool,
-    /// It is late, and others can do the work.
-    is_relieved: bool,
 }
 
 impl Entry {
     fn is_in(&self) -> bool {
-        self.out.is_none() && self.on_trial_until.is_none() && !self.is_passed_over
+        self.out.is_none() && self.on_trial_until.is_none()
     }
 
     fn is_guest(&self) -> bool {
@@ -148,8 +139,7 @@ impl Entry {
 pub(crate) struct Group {
     /// The members that are not being evicted, as of the last review.
     entries: BTreeMap<Incarnation, Entry>,
-    failures: Failures,
-    pub lateness: Lateness,
+    pub judge: Judge,
     /// The server that the group does without only because it is late.
     set_aside: Option<ServerId>,
     choice: Choice,
@@ -206,13 +196,14 @@ impl Group {
         ];
         let stewards = || self.entries.values().filter(|entry| entry.is_steward);
         let is_fit = tests.into_iter().find(|test| stewards().any(test)).unwrap_or(tests[2]);
-        let fit = self.entries.iter().filter(move |(_, entry)| is_fit(entry) && !entry.is_relieved);
+        let fit =
+            self.entries.iter().filter(move |(id, entry)| is_fit(entry) && !self.relieves(**id));
         fit.map(|(id, _)| *id)
     }
 
-    /// Whether a member is to give up its work because it is late.
+    /// Whether a member is to give up its work because it is late, or keeps failing.
     pub fn relieves(&self, id: Incarnation) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.is_relieved)
+        self.judge.relieves(id)
     }
 
     /// Whether the group does without a server because it is late.
@@ -326,8 +317,11 @@ impl Group {
             self.entries.keys().copied().filter(|id| !out.contains_key(id)).collect();
         ids.sort_by_key(|id| &self.entries[id].address);
         let guests = Vec::from_iter(ids.extract_if(.., |id| self.entries[id].is_guest()));
-        let reaches = ids.iter().filter_map(|id| Some((*id, &self.entries[id].reach.as_ref()?.1)));
-        self.lateness.review(&Vec::from_iter(reaches), &state.map, now);
+        let testimonies = Vec::from_iter(ids.iter().filter_map(|&id| {
+            let entry = &self.entries[&id];
+            Some(Testimony { id, reach: &entry.reach.as_ref()?.1, has_shards: entry.has_shards })
+        }));
+        self.judge.hear(&testimonies, |id| self.entries[&id].out.is_none(), state, now);
         let places = self.select(&ids, state, stock, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
         ids.retain(|id| !out.contains_key(id) && self.entries[id].is_steward);
@@ -344,18 +338,15 @@ impl Group {
             });
         }
         self.confirm(now);
-        self.serve_probations(state, now);
-        self.relieve_late_members(state);
+        let can_take = |id| self.entries[&id].is_in() && state.map.members[&id].takes_shards();
+        self.judge.rule_on_members(can_take, now);
         self.standing.callers = leases.callers();
         self.compare(leases, now);
     }
 
     fn follow(&mut self, state: &State, leading: bool, now: Awake) {
-        for (_, gone) in self.entries.extract_if(.., |id, _| !state.may_propose(*id)) {
-            if gone.has_shards {
-                self.failures.add(&gone.address, now);
-            }
-        }
+        self.judge.follow(state);
+        self.entries.retain(|id, _| state.may_propose(*id));
         for (id, member) in state.map.members.iter().filter(|(id, _)| state.may_propose(**id)) {
             let (address, has_shards) =
                 (&member.applicant.address, state.holding(*id).shards() > 0);
@@ -364,59 +355,12 @@ impl Group {
                 is_steward: member.applicant.index_budget > 0,
                 out: Some((now, Reason::New)),
                 is_incumbent: has_shards,
-                probation: self.failures.term(address).map(|term| (term, Streak::default())),
                 ..Entry::default()
             });
             entry.has_shards = has_shards;
             // Only the leader's verdicts are carried out, and the map shows what they were.
             entry.is_incumbent = entry.is_incumbent || !leading && has_shards;
         }
-    }
-
-    fn serve_probations(&mut self, state: &State, now: Awake) {
-        let can_stand_in = |(id, entry): (&Incarnation, &Entry)| {
-            entry.probation.is_none() && entry.is_in() && state.map.members[id].takes_shards()
-        };
-        let has_stand_in = self.entries.iter().any(can_stand_in);
-        for entry in self.entries.values_mut() {
-            let is_in = entry.out.is_none();
-            entry
-                .probation
-                .take_if(|(term, well)| entry.has_shards || well.lasted(is_in, *term, now));
-            entry.is_passed_over = entry.probation.is_some() && has_stand_in;
-        }
-        let on_probation = self.entries.values().filter(|entry| entry.probation.is_some());
-        self.failures.age(on_probation.map(|entry| &*entry.address), now);
-    }
-
-    fn relieve_late_members(&mut self, state: &State) {
-        let is_late = |id: &Incarnation| self.lateness.of_member(*id).verdict.is_late();
-        let has_stand_in = (self.entries.iter())
-            .any(|(id, it)| it.is_in() && !is_late(id) && state.map.members[id].takes_shards());
-        for (id, entry) in &mut self.entries {
-            entry.is_relieved = has_stand_in && is_late(id);
-        }
-    }
-
-    /// A late server that can be done without, beside those that are `unused`. It is only ever one,
-    /// since the pool need not have room for the loss of more.
-    fn late_server(&self, unused: &Servers, state: &State, stock: &Stock) -> Option<ServerId> {
-        let can_spare = |late: &ServerId| {
-            let without = unused | &Servers::from([*late]);
-            let left = state.map.servers.iter().filter(|(id, _)| !without.contains(id));
-            let room = || stock.room_without(&Vec::from_iter(without.iter().copied()), state);
-            // The margin keeps a server from coming and going with every survey.
-            let margin = if self.sets_aside(*late) { 0 } else { state.map.settings.segment_bytes };
-            // The first shards wait for every server.
-            state.formed()
-                && left.filter(|(_, row)| row.up && !row.draining).count() >= 2
-                && state.last_replicas(*late) == 0
-                && damage(&without, state) == damage(unused, state)
-                && room() >= margin.into()
-        };
-        let late = self.lateness.late_servers().filter(|id| !unused.contains(id)).filter(can_spare);
-        let time = |id| self.lateness.of_server(id).reading.map(|it| it.own);
-        late.max_by_key(|id| (self.down.contains(id), self.sets_aside(*id), time(*id)))
     }
 
     /// A guest has no say in the choice. It is in if it reaches the `stewards` and servers chosen.
@@ -484,7 +428,9 @@ impl Group {
         let worth = Worth::of(&largest, &unused).max(Worth::of(&group, &unused));
         self.standing.service = Some((Reverse(damage(&unused, state)), worth));
         // This has no part in the standing, or a coordinator that has yet to find it out would seem better.
-        self.set_aside = self.late_server(&unused, state, stock);
+        let aside = self.set_aside;
+        let means = |late| means_without(late, aside == Some(late), &unused, state, stock);
+        self.set_aside = self.judge.rule_on_servers(means, state, now);
         if let Some(late) = self.set_aside {
             unused.insert(late);
             (group, largest) =
@@ -580,6 +526,34 @@ fn unheard(id: Incarnation, entry: &Entry, leases: &Leases, now: Awake) -> Optio
         _ if others + 1 < leases.majority() => Some(Reason::Coordinators),
         _ => entry.reach.is_none().then_some(Reason::New),
     }
+}
+
+/// How well the pool could do without a `late` server, beside those that are `unused`.
+fn means_without(
+    late: ServerId,
+    is_aside: bool,
+    unused: &Servers,
+    state: &State,
+    stock: &Stock,
+) -> Means {
+    /// Cleaning stays cheap while there is room for this part of the live data more.
+    const SPARE: u64 = 4;
+    let (map, without) = (&state.map, unused | &Servers::from([late]));
+    let left = map.servers.iter().filter(|(id, row)| !without.contains(id) && row.is_usable());
+    // The first shards wait for every server.
+    let is_possible = state.formed()
+        && !unused.contains(&late)
+        && left.count() >= 2
+        && state.last_replicas(late) == 0
+        && damage(&without, state) == damage(unused, state);
+    let room = is_possible.then(|| stock.room_without(&Vec::from_iter(without), state));
+    // The margin keeps a server from coming and going with every survey.
+    let margin = if is_aside { 0 } else { map.settings.segment_bytes };
+    let Some(room) = room.filter(|room| *room >= margin.into()) else { return Means::Lacking };
+    let is_ample = map.globals.space == Space::Ample
+        && room.unsigned_abs() >= stock.live_bytes().unwrap_or(0) / SPARE
+        && state.census.count_short(map, |_, _| true) == 0;
+    if is_ample { Means::Ample } else { Means::Bare }
 }
 
 fn damage(down: &Servers, state: &State) -> Damage {

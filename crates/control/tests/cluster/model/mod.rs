@@ -67,6 +67,8 @@ pub struct Server {
     pub incarnation: u64,
     pub region_bytes: u64,
     pub answers: bool,
+    /// What it adds to each round trip.
+    pub delay: Duration,
     pub rack: Option<Rack>,
 }
 
@@ -153,6 +155,7 @@ impl Cluster {
             incarnation: 1000 + nth as u64,
             region_bytes: shape.segments_per_server * SEGMENT,
             answers: true,
+            delay: Duration::ZERO,
             rack: shape.racks.get(nth..=nth).and_then(|name| name.parse().ok()),
         };
         let servers: Vec<Server> = (0..shape.servers).map(server).collect();

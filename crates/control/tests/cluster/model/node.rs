@@ -8,8 +8,8 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{
-    Advice, Applicant, Extent, LastIndex, Map, MemberState, Proposal, Reach, Renewal, Report,
-    Server, Tail, ToCoordinator, ToNode,
+    Advice, Applicant, Extent, LastIndex, Map, MemberState, PoolLink, Proposal, Reach, Renewal,
+    Report, Server, Strain, Tail, ToCoordinator, ToNode,
 };
 
 use super::{COORDINATORS, STEP, World, ms};
@@ -17,6 +17,7 @@ use steward::Steward;
 
 /// How long a server must be silent before a node says so.
 const SILENT: Duration = ms(200);
+const ROUND_TRIP: Duration = Duration::from_micros(200);
 /// The bytes that a node copies in a second for repair.
 const COPY_RATE: f64 = 200e6;
 
@@ -46,6 +47,9 @@ pub struct Node {
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
     drift: f64,
+    /// What its links add to each round trip.
+    pub delay: Duration,
+    strain: Strain,
     pub whole_maps: u32,
     nth: usize,
     grants: [Moment; COORDINATORS],
@@ -226,10 +230,21 @@ impl Node {
             .members
             .iter()
             .filter(|(_, row)| self.deaf_to.contains(&row.applicant.address));
+        let link = |(&server, row): (_, &Server)| {
+            let found =
+                world.servers.iter().find(|it| it.incarnation == row.incarnation && it.answers)?;
+            Some(PoolLink {
+                server,
+                round_trip: ROUND_TRIP + self.delay + found.delay,
+                bytes_per_s: 0,
+            })
+        };
         Reach {
             silent_servers: servers.map(|(id, _)| *id).collect(),
             silent_peers: peers.map(|(id, _)| *id).collect(),
             stall: self.stall,
+            strain: self.strain,
+            links: self.map.servers.iter().filter_map(link).collect(),
             writing_to: Vec::new(),
             is_guest: self.is_guest,
             ..Reach::default()
@@ -248,6 +263,7 @@ impl Node {
             }
             None => traffic.report(id, &self.map, self.slowness_now(), random),
         };
+        self.strain = traffic.strain(&report, self.slowness_now());
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
         self.steward.counters.writes_refused += u64::from(report.busy_micros == report.micros);

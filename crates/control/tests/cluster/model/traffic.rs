@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ShardId};
 use hotshard_format::time::RENEWAL;
-use hotshard_map::{Map, Report, ShardLoad};
+use hotshard_map::{Map, Report, ShardLoad, Strain};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -146,8 +146,18 @@ impl Traffic {
             * Normal::new(1.0, self.noise).unwrap().sample(random);
         let busy = noisy + self.hosts.stalled(random);
         let served = if self.reports_demand { 1.0 } else { 1.0 / demand.max(1.0) };
-        let wait_micros = (WAIT_MICROS * slowness.powf(WAIT_POWER)) as u64;
-        Report { wait_micros, ..self.report_with(id, map, (served, busy), random) }
+        self.report_with(id, map, (served, busy), random)
+    }
+
+    pub fn strain(&self, report: &Report, slowness: f64) -> Strain {
+        let served = report.shards.iter().map(|it| u64::from(it.lookups + it.writes)).sum::<u64>();
+        // The recordings have no waits.
+        let slowness = if self.recording.is_some() { 0.0 } else { slowness };
+        Strain {
+            wait: Duration::from_micros((WAIT_MICROS * slowness.powf(WAIT_POWER)) as u64),
+            busy_percent: (report.busy_micros * 100 / report.micros) as u8,
+            requests_per_s: served * 1_000_000 / report.micros,
+        }
     }
 
     /// The report of a node that has served this share of its requests, and was this busy.
