@@ -36,14 +36,18 @@ const FEW_REQUESTS: u64 = 1000;
 pub(super) struct Charge {
     pub reading: Reading,
     pub finding: Finding,
+    /// It is far behind its peers just now, even if they often are as far apart.
+    pub is_behind: bool,
     /// From 0 to 1. It is less the better the part's own work explains its delay.
     blame: f64,
 }
 
 impl Charge {
-    fn new(reading: Reading, slack: Duration, blame: f64) -> Self {
-        let finding = reading.finding(slack.max(SEVERE / FORGIVING), SEVERE, blame);
-        Self { reading, finding, blame }
+    /// An excess under `slack` never matters, and one under `noise` is usual among its peers.
+    fn new(reading: Reading, slack: Duration, noise: Duration, blame: f64) -> Self {
+        let slack = slack.max(SEVERE / FORGIVING);
+        let finding = reading.finding(slack.max(noise), SEVERE, blame);
+        Self { reading, finding, is_behind: reading.is_late(slack), blame }
     }
 
     /// How far the part is to blame for a delay that fails requests.
@@ -141,8 +145,9 @@ impl Evidence {
         }));
         let (readings, noise) = self.servers.compare(&samples, FEW_BYTES, span);
         // Nodes spare a late server, so one that still carries its share has a queue and no fault.
-        let charges =
-            readings.into_iter().map(|(it, work)| Charge::new(it, noise, blame(work, 0.0)));
+        let charges = readings
+            .into_iter()
+            .map(|(it, work)| Charge::new(it, Duration::ZERO, noise, blame(work, 0.0)));
         samples.iter().map(|it| it.id).zip(charges).collect()
     }
 
@@ -168,16 +173,26 @@ impl Evidence {
                 // Nothing spares a late member, so only more than its share is an excuse.
                 let on_links = |reading: Reading| {
                     let is_own = wait.own.saturating_mul(WAITS_IN_ROUND_TRIP) >= reading.excess();
-                    Charge::new(reading, link_noise, if is_own { 0.0 } else { blame(bytes, 1.0) })
+                    Charge::new(
+                        reading,
+                        Duration::ZERO,
+                        link_noise,
+                        if is_own { 0.0 } else { blame(bytes, 1.0) },
+                    )
                 };
-                let slack = wait_noise.max(wait.peers.saturating_mul(WAITS));
-                let on_thread =
-                    Charge::new(wait, slack, if has_time { blame(requests, 1.0) } else { 0.0 });
+                let slack = wait.peers.saturating_mul(WAITS);
+                let on_thread = Charge::new(
+                    wait,
+                    slack,
+                    wait_noise,
+                    if has_time { blame(requests, 1.0) } else { 0.0 },
+                );
                 let others = seen.remove(&member.id).map(on_links).into_iter().chain([on_thread]);
                 let graver = |one: Charge, other: Charge| {
                     let is_graver =
                         (other.fatality(), other.finding) > (one.fatality(), one.finding);
-                    if is_graver { other } else { one }
+                    let is_behind = one.is_behind || other.is_behind;
+                    Charge { is_behind, ..if is_graver { other } else { one } }
                 };
                 (member.id, others.fold(on_links(link), graver))
             };

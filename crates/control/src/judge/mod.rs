@@ -274,9 +274,10 @@ impl Judge {
         self.members.get(&id).is_some_and(|it| it.is_relieved)
     }
 
-    /// Whether a member is late just now. It should then be given no shard that could go elsewhere.
+    /// Whether a member is far behind the others just now, however usual that is. Its busy time then shows its host
+    /// and not its shards, and it should be given none that could go elsewhere.
     pub fn suspects(&self, id: Incarnation) -> bool {
-        self.members.get(&id).is_some_and(|it| it.case.is_late_now())
+        self.members.get(&id).and_then(|it| it.case.charge).is_some_and(|it| it.is_behind)
     }
 
     /// Whether a member has had to give up its shards for being late.

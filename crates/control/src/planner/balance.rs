@@ -1,6 +1,7 @@
 //! Moves hot shards from pressed nodes to idle ones.
 //!
-//! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed.
+//! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed
+//! unless the node has no time left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,7 +65,7 @@ pub(super) struct Balancer {
     /// busy, and the moves themselves change every node's load.
     par: f64,
     jitter: f64,
-    /// Whether a hot set started it.
+    /// Whether a hot set or a swamped node started it.
     is_urgent: bool,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
@@ -97,6 +98,12 @@ fn is_hot(node: &Node, gauge: &Gauge) -> bool {
         _ => node.skew() > SKEW + SKEW_JITTERS * gauge.jitter,
     };
     work(node.newest_load / gauge.node_load) > EVEN && has_heat()
+}
+
+/// Whether a node has no time left for live traffic that the others carry with ease. Callers that wait for their
+/// answers, as those of a bulk load do, make whichever node is slowest look so.
+fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
+    node.busy >= FULL && gauge.is_live && gauge.has_been_steady() && !gauge.is_saturated()
 }
 
 /// The mean length of the queue at a node that is this busy, as in M/M/1, and its slope. Beyond [`FULL`] it goes on
@@ -141,6 +148,8 @@ impl Balancer {
                 is_hot if gauge.is_saturated() && !(is_hot && stands_out) => -EVIDENCE,
                 true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
                 true => excess.min(EVIDENCE_IN_TURN),
+                // Whether that is worth any moves is for the judge to say.
+                false if node.is_suspect => -EVIDENCE,
                 false => excess.min(EVIDENCE_WITHOUT_HEAT),
             };
             let evidence = (before + added).max(0.0);
@@ -152,7 +161,9 @@ impl Balancer {
         let is_proven =
             |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
         let proven = board.nodes.iter().filter(is_proven);
-        if let Some(is_urgent) = proven.map(|node| is_hot(node, gauge)).max() {
+        if let Some(is_urgent) =
+            proven.map(|node| is_hot(node, gauge) || is_swamped(node, gauge)).max()
+        {
             self.is_urgent = is_urgent;
             self.evidence.clear();
             if self.turns_left == 0 {

@@ -129,7 +129,8 @@ impl Gauge {
         }
         self.recent.retain(|id, _| view.map.members.contains_key(id));
         self.follow(&shares, mean_newest);
-        let samples = shares.iter().map(|(node, busy)| {
+        // A spell of lateness says nothing of what a node costs afterwards.
+        let samples = shares.iter().filter(|(node, _)| !node.is_suspect).map(|(node, busy)| {
             (node.id, (busy.max(IDLE / 4.0) / work(node.newest_load / mean_newest)).ln())
         });
         let usual = mean(samples.clone().map(|(_, sample)| sample));

@@ -52,7 +52,7 @@ fn a_server_that_stays_late_is_set_aside_the_sooner_the_later_it_is_and_the_less
 
 #[test]
 fn a_pool_that_would_be_left_nearly_full_keeps_a_late_server_until_requests_would_fail() {
-    let mut cluster = filled(420, 200);
+    let mut cluster = filled(370, 200);
     cluster.world.servers[0].delay = ms(20);
     cluster.run(ms(40_000));
     let status = cluster.status();
