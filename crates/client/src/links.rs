@@ -165,9 +165,6 @@ impl Links {
     fn serve_one(&mut self, key: usize, node: &mut Node) {
         let Some(link) = self.links.get_mut(key) else { return };
         link.is_ready = false;
-        if let Some(dial) = link.dial.as_ref().filter(|_| link.connection.is_connected()) {
-            node.reached(dial.id);
-        }
         let Err(error) = self.read(key, node) else {
             if self.links[key].connection.has_input() {
                 self.list(key);
@@ -178,14 +175,7 @@ impl Links {
         match dial {
             // The right host answered, so its other addresses would only hide the reason.
             Some(dial) if matches!(error, LinkError::Handshake(_)) => self.give_up(&dial, &error),
-            Some(dial) => {
-                if matches!(&error, LinkError::Io(it) if it.kind() == io::ErrorKind::ConnectionRefused)
-                    && dial.untried.is_empty()
-                {
-                    node.refused(dial.id);
-                }
-                self.try_next_address(*dial, &error);
-            }
+            Some(dial) => self.try_next_address(*dial, &error),
             None => self.ended.extend(id),
         }
     }

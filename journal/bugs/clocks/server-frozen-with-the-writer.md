@@ -1,4 +1,4 @@
-# A memory server that was frozen with a node hid the freeze, and old writes applied (partly open)
+# A memory server that was frozen with a node hid the freeze, and old writes applied
 
 Date: 2027-01-10
 
@@ -29,3 +29,16 @@ The first write on a session, and one after a steward's frames were held up, wai
 or is refused if the last of the others fell silent in the 1.8 s before.
 
 A freeze still goes unseen at first if two servers shared it, or the only one that the node had reached for 1.8 s. `a_write_is_held_although_two_servers_shared_the_freeze` is expected to fail. Waiting for every server would stop such writes whenever one is away.
+
+## An eviction as the witness, 2027-01-10
+
+More servers can only make the case rarer, so the last fix uses another witness. A freeze that matters outlasts the lease, so the node is evicted, and it cannot miss that.
+
+- After an eviction, writes wait for the next lease. The majority that grants it shares a coordinator with the one that evicted the node, so that coordinator's clock shows the freeze.
+- If any coordinator is a process that the node had not heard before its last lease, the length is unknown. The node then assumes 120 s, which is as long as TCP may wait to send bytes again.
+
+Treating every eviction as a freeze would be simpler. It lost because each cut that heals would then refuse the first writes of all older connections.
+
+`a_write_is_held_and_then_refused_although_two_servers_shared_the_freeze` covers both branches, and the case `write_after_a_shared_freeze` now also freezes two servers.
+
+A node that is only cut off while a coordinator restarts now treats its connections as after a freeze. If no coordinator runs during the whole freeze, nobody is evicted and only the servers can show it, but no other client is served in that time either.

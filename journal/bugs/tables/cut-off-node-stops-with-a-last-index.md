@@ -47,3 +47,13 @@ The first attempt stayed only while the map showed the server as up. The node st
 The cost is that the last steward needs a second signal if all memory servers were killed and the coordinators run on. Once those have ended too, it stops a second later than it did.
 A firewall that also resets the links to the coordinators leaves the node nothing to go by, so the test above is still expected to fail.
 This hid the rule of joining again once more, until it too was put under `Rule::StayThroughCut`.
+
+## No more guessing, 2027-01-10
+
+Three fixes had each made the guess harder to fool, and a firewall that also resets the links to the coordinators still fooled it. No fourth can exist, since the packets are the same.
+So the guess is gone, with all that fed it: the refusals and listeners that the driver reported, three flags on each link, and the time at which the coordinators were last heard.
+A node now stays until it has seen that something else holds its indexes, or until a second signal.
+
+The cost falls on whoever kills the pool and the coordinators before the nodes. Each steward then needs a second signal, as it already did if those hosts were switched off, and dropping a `Store` that has shards takes 10 s.
+
+The two tests that required the node to stop by itself now require it to stay for 3 s after every other process was killed, and to stop on the second signal.

@@ -1,7 +1,7 @@
-"""A node and a memory server are frozen with their clocks while the coordinators restart. At the thaw, packets to the other
-servers are lost for 0.5 s.
+"""A node and one or two memory servers are frozen with their clocks while the coordinators restart. At the thaw, packets to
+the other servers are lost for 0.5 s.
 
-Right: the writes that were sent to the node at the start are refused. --control: the server is not frozen.
+Right: the writes that were sent to the node at the start are refused. --control: no server is frozen.
 """
 
 import subprocess
@@ -15,11 +15,11 @@ FROZEN = 4242  # the node's group
 CUT = f"table ip cut {{ chain out {{ type filter hook output priority 0; meta skgid {FROZEN} tcp dport %s drop; }}; }}"
 
 
-def case(control):
+def with_frozen(servers):
     c = rig.Cluster(nodes=2, bare=1, memory="128MiB")
     node = c.nodes[2]
     node.wrapper = ["setpriv", f"--regid={FROZEN}", "--keep-groups"]
-    frozen = [Clocks(c, it, freezes=True) for it in ([node] if control else [node, c.servers[0]])]
+    frozen = [Clocks(c, it, freezes=True) for it in [node, *c.servers[:servers]]]
     with c:
         other, clients = Connection(c.nodes[0]), [Connection(node) for _ in KEYS]
         for client, key in zip(clients, KEYS, strict=True):
@@ -35,7 +35,7 @@ def case(control):
             coordinator.start()
             rig.sleep(1.2)
         other.surely([("HS.SPEND", key, 400, "auction") for key in KEYS])
-        subprocess.run(["nft", CUT % f"{rig.SERVER + 1}-{rig.SERVER + 2}"], check=True)
+        subprocess.run(["nft", CUT % f"{rig.SERVER + max(1, servers)}-{rig.SERVER + 2}"], check=True)
         for clocks in reversed(frozen):
             clocks.thaw()
         rig.sleep(0.5)
@@ -43,6 +43,10 @@ def case(control):
         applied = sum([client.read() for _ in range(16)].count("OK") for client in clients)
         left = other.surely([("GET", key) for key in KEYS])
     return left != [b"600"] * len(KEYS), f"{applied} of 64 old SETs applied, and {left.count(b'1000')} of 8 spends are undone"
+
+
+def case(control):
+    return max(with_frozen(servers) for servers in ([0] if control else [1, 2]))
 
 
 rig.main(case)

@@ -127,8 +127,16 @@ fn small(nodes: usize) -> Local {
     Local::with(|spec| (spec.nodes, spec.memory, spec.segment_bytes) = (nodes, 192 << 20, 4 << 20))
 }
 
+/// Every other process has been killed. To the node, that is like a firewall which resets all its links.
+#[track_caller]
+fn assert_stays_until_a_second_signal(local: &mut Local) {
+    assert_eq!(local.cluster.wait_exit(Role::Node, 0, Duration::from_secs(3)), None);
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    assert!(local.cluster.wait_exit(Role::Node, 0, PATIENCE).is_some());
+}
+
 #[test]
-fn a_node_stays_while_the_last_server_is_paused_and_stops_once_that_has_ended() {
+fn a_node_stays_while_the_last_server_is_paused_or_seems_to_have_ended() {
     let mut local = small(1);
     let bidder = local.embed();
     let (last, left) = lose_two_servers(&mut local, &bidder);
@@ -144,12 +152,12 @@ fn a_node_stays_while_the_last_server_is_paused_and_stops_once_that_has_ended() 
 
     (0..3).for_each(|nth| local.cluster.kill(Role::Coordinator, nth).unwrap());
     signal_last(&local, Signal::KILL);
-    assert_ends(&mut local, 0);
+    assert_stays_until_a_second_signal(&mut local);
 }
 
 /// To the node, paused servers and coordinators are like a cut, behind which any server may have been lost.
 #[test]
-fn a_node_stays_while_the_whole_cluster_is_silent_and_stops_once_that_has_ended() {
+fn a_node_stays_while_the_whole_cluster_is_silent_or_seems_to_have_ended() {
     let mut local = small(1);
     local.fill(300);
     let signal_others = |local: &Local, signal| {
@@ -166,7 +174,7 @@ fn a_node_stays_while_the_whole_cluster_is_silent_and_stops_once_that_has_ended(
     });
     assert_eq!(local.cluster.wait_exit(Role::Node, 0, Duration::from_secs(12)), None);
     signal_others(&local, Signal::KILL);
-    assert_ends(&mut local, 0);
+    assert_stays_until_a_second_signal(&mut local);
 }
 
 #[test]

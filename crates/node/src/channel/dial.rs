@@ -37,18 +37,9 @@ pub struct Dial {
     /// When to dial, or when to give the attempt up.
     next: Moment,
     pause: Duration,
-    /// The last attempt that has ended, if its host said that nothing listens there.
-    refused: Option<LinkId>,
-    /// The host has taken an attempt since the last link that was open.
-    was_reached: bool,
 }
 
 impl Dial {
-    #[cfg(test)]
-    pub fn attempting(link: LinkId) -> Self {
-        Self { link: Some(link), ..Self::default() }
-    }
-
     #[inline]
     pub fn is(&self, link: LinkId) -> bool {
         self.link == Some(link)
@@ -63,26 +54,7 @@ impl Dial {
     /// Takes `link` as open, in place of any other.
     pub fn opened(&mut self, link: LinkId, links: &mut Links) {
         links.closing.extend(self.link.replace(link).filter(|old| *old != link));
-        (self.open, self.refused, self.was_reached) = (true, None, false);
-    }
-
-    /// Notes why this link is about to be closed, if it is the present one.
-    pub fn note_refusal(&mut self, link: LinkId) {
-        if self.is(link) {
-            self.refused = self.link;
-        }
-    }
-
-    pub fn note_listener(&mut self, link: LinkId) {
-        self.was_reached |= self.is(link) && !self.open;
-    }
-
-    pub fn was_reached(&self) -> bool {
-        self.was_reached
-    }
-
-    pub fn is_refused(&self) -> bool {
-        self.refused.is_some()
+        self.open = true;
     }
 
     /// Notes that the other end answers, so that the next dial need not wait long.
@@ -92,7 +64,6 @@ impl Dial {
     }
 
     pub fn close(&mut self, now: Moment, links: &mut Links) {
-        self.refused.take_if(|refused| self.link.is_some_and(|link| link != *refused));
         links.closing.extend(self.link.take());
         self.open = false;
         self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);

@@ -8,6 +8,9 @@
 //! A witness shows only the freezes after its first reading. So it counts once an older one has been
 //! heard since, or no write from before can be left.
 //!
+//! A node that was evicted may have been frozen with every server that it hears. Some coordinator of each majority ran
+//! when it was evicted, so the next lease shows that freeze, unless coordinators have restarted. Then it is assumed.
+//!
 //! Deadlines stay on the boot clock. One that came early would end a write before it is final.
 //! But a freeze counts against every write that was made before it was found, since none can tell on which side it lay.
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use hotshard_format::lease::{Bearing, Lease};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{FINAL_AFTER, Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{FINAL_AFTER, LEASE, Moment, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Map;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -34,6 +37,8 @@ const WATCH: Duration = Duration::from_millis(70);
 const FREEZE: Duration = Duration::from_millis(50);
 /// How long a write waits at least for a second server's clock, since the first may have been frozen with this node.
 const SECOND_OPINION: Duration = Duration::from_millis(250);
+/// What a freeze of unknown length counts as. TCP waits no longer than this to send lost bytes again.
+const UNMEASURED: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
@@ -88,6 +93,10 @@ pub struct MissedTime {
     watched: Moment,
     /// The servers whose clocks were read for the direct reads of this moment.
     guarded: (Moment, Vec<ServerId>),
+    /// When the latest lease ends.
+    leased_until: Moment,
+    /// The node has had no lease since it was evicted.
+    was_evicted: bool,
 }
 
 impl MissedTime {
@@ -124,8 +133,27 @@ impl MissedTime {
             self.shown_by_pool() == Moment::NEVER
                 || now - moment >= SECOND_OPINION && has_no_second()
         };
-        moment <= self.known_until().min(self.shown_by_pool())
+        !self.was_evicted
+            && moment <= self.known_until().min(self.shown_by_pool())
             && (moment <= self.shown_by_two || needs_no_second())
+    }
+
+    pub fn note_eviction(&mut self) {
+        self.was_evicted = true;
+    }
+
+    /// Takes in a lease that holds, after the clocks of its grants. Returns the freeze that must be assumed, if any.
+    pub fn leased(&mut self, until: Moment) -> Option<Duration> {
+        let last_renewal = self.leased_until.before(LEASE);
+        self.leased_until = self.leased_until.max(until);
+        let is_new = |(witness, lead): (&Witness, &Lead)| {
+            matches!(witness, Witness::Coordinator(..)) && lead.first > last_renewal
+        };
+        let is_unmeasured = std::mem::take(&mut self.was_evicted) && self.leads.iter().any(is_new);
+        is_unmeasured.then(|| {
+            self.freezes.push_back((Moment::NEVER, UNMEASURED));
+            UNMEASURED
+        })
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -363,18 +391,37 @@ mod tests {
         assert!(missed.check_until(at(150), at(100) + REQUEST_LIMIT));
     }
 
-    /// A known issue.
+    /// The node and the only two servers that answer it were frozen at 1100, and it has been evicted meanwhile.
     #[test]
-    #[should_panic(expected = "the third has yet to answer")]
-    fn a_write_is_held_although_two_servers_shared_the_freeze() {
+    fn a_write_is_held_and_then_refused_although_two_servers_shared_the_freeze() {
+        let restarted = Witness::Coordinator(1, Moment(7));
+        for (granting, clock, frozen) in [(SECOND, 5200, 4), (restarted, 900, 120)] {
+            let mut missed = MissedTime::default();
+            for millis in [100, 1100] {
+                for witness in [FIRST, OTHERS[0], OTHERS[1], SECOND] {
+                    missed.heard(witness, at(millis), [at(millis); 2]);
+                }
+                assert_eq!(missed.leased(at(millis + 400)), None);
+            }
+            missed.note_eviction();
+            for frozen in [FIRST, OTHERS[0]] {
+                missed.heard(frozen, at(1150), [at(1150); 2]);
+            }
+            assert!(!missed.check_until(at(1150), at(1151)));
+            missed.heard(granting, at(clock), [at(1200); 2]);
+            missed.leased(at(1600));
+            assert!(missed.check_until(at(1150), at(1200)));
+            assert_eq!(missed.frozen_since(at(1150)), Duration::from_secs(frozen));
+        }
+    }
+
+    #[test]
+    fn coordinators_that_restart_without_an_eviction_show_no_freeze() {
         let mut missed = MissedTime::default();
-        for witness in [FIRST, OTHERS[0], OTHERS[1]] {
-            missed.heard(witness, at(100), [at(100), at(100)]);
+        for (started, millis) in [(0, 1000), (7, 3000)] {
+            missed.heard(Witness::Coordinator(1, Moment(started)), at(50), [at(millis); 2]);
+            assert_eq!(missed.leased(at(millis + 400)), None);
         }
-        for frozen in [FIRST, OTHERS[0]] {
-            missed.heard(frozen, at(150), [at(150), at(150)]);
-        }
-        assert!(!missed.check_until(at(150), at(151)), "the third has yet to answer");
     }
 
     #[test]

@@ -59,8 +59,6 @@ pub struct Context {
     pub seat: Seat,
     pub lease: Moment,
     pub map: Map,
-    /// Until when the coordinators count as running. It outlasts a lease, so that it spans the gap between two lives.
-    pub led_until: Moment,
     /// The version that last changed a shard's row, or a later one.
     pub shards_changed: MapVersion,
     pub checksums: Checksums,
@@ -116,7 +114,6 @@ impl Context {
             seat: Seat::default(),
             lease: Moment::default(),
             map: Map::default(),
-            led_until: Moment::default(),
             shards_changed: MapVersion::default(),
             checksums: Checksums::new(0),
             pool: Pool::default(),

@@ -3,7 +3,6 @@
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{SegmentId, ShardId};
-use hotshard_format::time::LEASE;
 use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
@@ -52,11 +51,14 @@ impl Node {
                     );
                 }
                 let lease = self.coordinators.granted(which, grant, self.ctx.now);
-                if lease > self.ctx.now {
-                    self.note_leadership();
-                }
                 if !self.departure.has_given_up(self.ctx.me) {
                     self.ctx.lease = lease;
+                }
+                if self.ctx.holds_lease()
+                    && let Some(freeze) = self.ctx.missed.leased(lease)
+                {
+                    tracing::warn!("evicted while coordinators restarted; assuming a freeze");
+                    self.mirror.add_freeze(freeze);
                 }
                 self.wall_clocks.granted(&grant, self.ctx.now);
             }
@@ -80,10 +82,6 @@ impl Node {
         Some(())
     }
 
-    fn note_leadership(&mut self) {
-        self.ctx.led_until = self.ctx.now + 2 * LEASE;
-    }
-
     fn apply(&mut self, delta: Delta) {
         if delta.version != self.ctx.map.version.next() {
             return;
@@ -103,7 +101,6 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
-        self.note_leadership();
         self.reader.follow(&self.ctx.map, &touched.shards);
         self.mirror.follow_passed(self.ctx.map.passed.time);
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);

@@ -1,6 +1,6 @@
 //! Whether this node holds an index that nothing else does, and what outlives its eviction.
 
-use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::ids::ShardId;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::LastIndex;
@@ -17,9 +17,8 @@ impl Steward {
         let mut unheld =
             own.chain(self.bequests.shards()).filter(|&id| !pool_has_held(ctx, id, since));
         let log_is_held = self.log.segments.are_on(|server| ctx.pool.has_answered(server, since));
-        let misses_log = !self.log.segments.are_on(|server| seems_there(ctx, server));
-        (unheld.any(|id| may_have_records(ctx, misses_tables(ctx, id)))
-            || self.has_shards() && !log_is_held && may_have_records(ctx, misses_log))
+        (unheld.any(|id| may_have_records(ctx, lacks_table(ctx, id)))
+            || self.has_shards() && !log_is_held && may_have_records(ctx, self.lacks_log(ctx)))
             && upheld(Rule::StayForLastIndex)
     }
 
@@ -30,10 +29,7 @@ impl Steward {
     /// Whether the heir of a shard may yet need this node. An index of its last life counts before it is
     /// offered, since that life's recovery may yet give the tables up.
     pub fn is_needed_by_heirs(&self, ctx: &Context) -> bool {
-        // Until its links are up, a node that has just joined again cannot tell the pool from an absent one.
-        let is_out_of_reach = |id| ctx.pool.silent(ctx.now).contains(id);
-        let has_pool = || ctx.map.servers.iter().any(|(id, row)| row.up && !is_out_of_reach(id));
-        self.bequests.shards().any(|id| may_have_records(ctx, misses_tables(ctx, id)) || has_pool())
+        self.bequests.shards().any(|id| may_have_records(ctx, lacks_table(ctx, id)))
             || self.writes.ids.moved.bytes() > 0
     }
 
@@ -75,25 +71,9 @@ fn lacks_table(ctx: &Context, id: ShardId) -> bool {
     !ctx.map.can_load(&ctx.shard(id).tables)
 }
 
-/// The map is late with a server's end, and stands still without the coordinators.
-fn seems_there(ctx: &Context, server: ServerId) -> bool {
-    ctx.map.servers.get(&server).is_some_and(|row| row.up) && !ctx.pool.has_ended(server)
-}
-
-fn misses_tables(ctx: &Context, id: ShardId) -> bool {
-    lacks_table(ctx, id)
-        || !ctx.shard(id).tables.replicas.iter().any(|it| seems_there(ctx, it.server))
-}
-
-/// Whether an index may be worth saving. Once a loss `is_seen`, any server that has not ended may come back with
-/// records. A node that is cut off sees no loss, so even without one, silence is not the pool's end. Nor are
-/// resets, which a firewall may send, while the coordinators run. The map is no second witness: a server is
-/// down there if the stewards cannot reach it.
+/// Whether an index may be worth saving. Nothing that a node can see shows that the pool has ended: a firewall sends
+/// the same resets as an ended process, and behind it no loss `is_seen`. So only a second signal stops such a node.
 fn may_have_records(ctx: &Context, is_seen: bool) -> bool {
-    ctx.map.servers.iter().any(|(&id, row)| match is_seen {
-        _ if ctx.now < ctx.led_until && upheld(Rule::StayThroughCut) => true,
-        true => !ctx.pool.has_ended(id),
-        false if !upheld(Rule::StayThroughCut) => row.up && ctx.pool.is_ready(id),
-        false => row.up && !ctx.pool.seems_ended(id),
-    })
+    let counts = |id| is_seen || upheld(Rule::StayThroughCut) || ctx.pool.is_ready(id);
+    ctx.map.servers.keys().copied().any(counts)
 }

@@ -1,5 +1,4 @@
 use super::*;
-use crate::channel::dial::Dial;
 use crate::context::purpose::Purpose;
 
 impl Pool<Purpose> {
@@ -66,41 +65,4 @@ fn distant_links_are_congested_only_once_they_have_queues() {
         }
         assert_eq!(pool.is_congested(at(1000)), queue > 25, "{least} ms and a queue of {queue}");
     }
-}
-
-/// Whether a server seems to have ended, and whether it has, if it refuses connections after its link `ends`.
-fn refused_after(
-    ends: fn(&mut Pool<Purpose>, Moment, &mut Links),
-    was_reached: bool,
-) -> (bool, bool) {
-    let (mut pool, id, now) = (Pool::default(), ServerId(1), Moment::default());
-    let links = &mut Links::default();
-    pool.add_healthy(id);
-    ends(&mut pool, now, links);
-    let attempt = links.fresh();
-    pool.servers[0].dial = Dial::attempting(attempt);
-    if was_reached {
-        pool.note_listener(attempt);
-    }
-    pool.note_refusal(attempt);
-    pool.hung_up(0, now, links);
-    (pool.seems_ended(id), pool.has_ended(id))
-}
-
-#[test]
-fn refusals_show_an_end_after_silence_only_if_the_host_took_connections_meanwhile() {
-    for was_reached in [false, true] {
-        let seen = refused_after(|pool, now, links| pool.close(0, now, links), was_reached);
-        assert_eq!(seen, (was_reached, false));
-    }
-}
-
-/// A known issue. The end of a process sends the very same packets, and a node that hears no coordinator has nothing else.
-#[test]
-#[should_panic(expected = "a firewall passes for the end")]
-fn a_firewall_that_resets_an_open_link_does_not_show_its_servers_end() {
-    assert!(
-        !refused_after(|pool, now, links| pool.hung_up(0, now, links), false).0,
-        "a firewall passes for the end"
-    );
 }
