@@ -74,7 +74,7 @@ impl Control {
         leases.follow(&state.map, clock.at(now.moment));
         let mut roll = Roll::default();
         roll.awaited.clone_from(&state.awaited);
-        roll.follow(&state.map, now.moment);
+        roll.follow(&state, now.moment);
         let (group, moves, ages, stock) = Default::default();
         let second = Second::new(&state.map, now.moment);
         let shared = Shared {
@@ -122,7 +122,7 @@ impl Control {
         moves.note(&moved, now.moment, leases.caught_up);
         if delta.changes.iter().any(|change| matches!(change, Change::Member(..))) {
             leases.follow(&state.map, awake);
-            roll.follow(&state.map, now.moment);
+            roll.follow(state, now.moment);
         }
         self.feed.record(&delta, &state.map, self.leader.is_some(), now.moment);
     }
@@ -132,7 +132,7 @@ impl Control {
         self.next_pass = Moment::default();
         let awake = self.shared.clock.advance(now.moment);
         self.shared.leases.follow(&state.map, awake);
-        self.shared.roll.follow(&state.map, now.moment);
+        self.shared.roll.follow(&state, now.moment);
         self.shared.roll.awaited.clone_from(&state.awaited);
         self.shared.state = state;
         self.feed.forget_history();

@@ -7,7 +7,7 @@ use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{LEASE, Moment, less_drift};
 use hotshard_map::{Applicant, Map, MemberState, REDIAL_AFTER};
 
-use crate::LinkId;
+use crate::{LinkId, State};
 
 /// The driver closes a node's link after this much silence. A live node renews its lease fifty times in it.
 pub const LINK_SILENCE: Duration = Duration::from_secs(5);
@@ -39,13 +39,16 @@ struct Contact {
 #[derive(Debug, Default)]
 pub(crate) struct Roll {
     lives: BTreeMap<Incarnation, Life>,
+    /// The lives that ended before this coordinator had heard them, while they may hold an index.
+    unheard: BTreeMap<Incarnation, Applicant>,
     /// As the replicated state has them.
     pub awaited: BTreeMap<Incarnation, Applicant>,
 }
 
 impl Roll {
     /// Follows a change of the members.
-    pub fn follow(&mut self, map: &Map, now: Moment) {
+    pub fn follow(&mut self, state: &State, now: Moment) {
+        let map = &state.map;
         for (id, row) in &map.members {
             let life = self.lives.entry(*id).or_insert_with(|| Life {
                 applicant: row.applicant.clone(),
@@ -58,13 +61,18 @@ impl Roll {
             life.state = row.state;
         }
         // Later lives show what became of the process that had an earlier one.
-        let holders = map.index_holders().into_iter();
-        let first_of_note = holders.chain(map.recoveries.keys().copied()).min();
+        let mut of_note = state.index_holders();
+        of_note.extend(map.recoveries.keys());
+        let first_of_note = of_note.first().copied();
+        let unheard = self
+            .lives
+            .extract_if(.., |id, it| it.contact.is_none() && !map.members.contains_key(id));
+        self.unheard.extend(unheard.map(|(id, life)| (id, life.applicant)));
+        self.unheard.retain(|id, _| of_note.contains(id));
         self.lives.retain(|id, life| {
             map.members.contains_key(id)
-                || life.contact.is_some()
-                    && (now - *life.left.get_or_insert(now) < RESTART
-                        || life.is_steward() && first_of_note.is_some_and(|first| first <= *id))
+                || now - *life.left.get_or_insert(now) < RESTART
+                || life.is_steward() && first_of_note.is_some_and(|first| first <= *id)
         });
     }
 
@@ -90,9 +98,10 @@ impl Roll {
     }
 
     /// The process of an evicted life, if it may still run. It does not if it has closed its link and opened no
-    /// other, or if another process has its address. One that no leader has heard is not waited for.
+    /// other, or if another process has its address.
     pub fn may_return(&self, id: Incarnation, now: Moment) -> Option<&Applicant> {
-        let first = self.lives.get(&id).map(|life| &life.applicant).or(self.awaited.get(&id))?;
+        let first = self.lives.get(&id).map(|life| &life.applicant);
+        let first = first.or(self.awaited.get(&id)).or(self.unheard.get(&id))?;
         let is_there = |(_, life): &(_, &Life)| life.applicant.address == first.address;
         let Some((newest, life)) = self.lives.range(id..).rfind(is_there) else {
             return Some(first);

@@ -130,7 +130,7 @@ impl MemberWatch {
             steps.push(Step::Evicting(id));
         }
         self.watch_recoveries(view, steps);
-        for id in view.map.index_holders() {
+        for id in view.state.index_holders() {
             match view.roll.may_return(id, view.now) {
                 None => steps.push(Step::NodeGone(id)),
                 Some(_) if view.state.awaited.contains_key(&id) => {}

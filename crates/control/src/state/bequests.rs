@@ -1,6 +1,8 @@
 //! Begins and ends [bequests](Bequest). The map has one only while it is true to its shard.
 //! The same goes for the [stranded](Stranded) indexes of evicted nodes, which may become bequests.
 
+use std::collections::BTreeSet;
+
 use hotshard_format::ids::{Epoch, Incarnation, ShardId};
 use hotshard_map::{Bequest, BequestKind, Mark, Placement, Rules, Shard, Stranded};
 
@@ -85,13 +87,17 @@ impl State {
         }
     }
 
-    /// The tables may be lost before the heir has loaded them. A former holder is remembered for as long as its
-    /// recovery, since that is how long its own node and the leader's roll remember that life.
+    /// The evicted lives that have an index which is needed, or would be if its tables were lost now.
+    pub(crate) fn index_holders(&self) -> BTreeSet<Incarnation> {
+        let mut holders = self.map.index_holders();
+        holders.extend(self.former_holders.values().map(|(holder, _)| *holder));
+        holders
+    }
+
+    /// The tables may be lost before the heir has loaded them, however long that takes.
     fn strand_former_holders(&mut self) {
         let map = &self.map;
-        self.former_holders.retain(|id, (holder, epoch)| {
-            map.shards[id.index()].epoch == *epoch && map.recoveries.contains_key(holder)
-        });
+        self.former_holders.retain(|id, (_, epoch)| map.shards[id.index()].epoch == *epoch);
         let lost = self
             .former_holders
             .extract_if(.., |id, _| !map.can_load(&map.shards[id.index()].tables));
@@ -108,11 +114,12 @@ impl State {
                 self.end_stranded(id);
             }
         }
-        let holders = self.map.index_holders();
+        let holders = self.index_holders();
         self.awaited.retain(|id, _| holders.contains(id));
     }
 
     pub(super) fn node_gone(&mut self, holder: Incarnation) {
+        self.former_holders.retain(|_, (former, _)| *former != holder);
         let own = self.map.stranded_indexes().filter(|(_, it)| it.holder == holder);
         Vec::from_iter(own).into_iter().for_each(|(id, _)| self.end_stranded(id));
     }

@@ -79,11 +79,25 @@ fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loa
     assert_is_waited_for_if_the_tables_are_lost_after(0);
 }
 
-/// A known issue. Who had an index is forgotten together with its recovery.
 #[test]
-#[should_panic(expected = "nobody waits for its index")]
 fn a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables() {
     assert_is_waited_for_if_the_tables_are_lost_after(10_000);
+}
+
+#[test]
+fn a_silent_node_is_waited_for_although_no_coordinator_has_ever_heard_it() {
+    let mut cluster = with_a_silent_node();
+    for nth in 0..cluster.coordinators.len() {
+        cluster.coordinators[nth] = cluster.start(nth);
+        let now = cluster.now;
+        cluster.coordinators[nth].control.caught_up(now);
+    }
+    cluster.elect(1);
+    cluster.run(ms(10_000));
+    assert_eq!(
+        accept_loss(&mut cluster, false),
+        Err(Refusal::MayHoldIndexes(vec!["node-0".into()]))
+    );
 }
 
 #[test]

@@ -16,6 +16,9 @@ use crate::channel::session::Peer;
 use crate::context::Context;
 use crate::pace::Every;
 
+/// If the map waits for a life that is older still, an operator has to give that up.
+const MOST_LIVES: usize = 4096;
+
 struct Kept {
     index: Index,
     born: MapVersion,
@@ -32,7 +35,7 @@ pub struct Bequests {
     kept: BTreeMap<ShardId, Kept>,
     /// The version that this node last followed as a member.
     followed: MapVersion,
-    /// This node's present life, and those earlier ones whose indexes the map may wait for.
+    /// This node's lives. The map may come to wait for the indexes of any of them.
     lives: BTreeSet<Incarnation>,
     offering: Every,
     /// The indexes that nobody needs any more.
@@ -91,10 +94,8 @@ impl Bequests {
 
     pub fn follow_map(&mut self, ctx: &Context) {
         self.followed = ctx.map.version;
-        if self.lives.insert(ctx.me) {
-            let holders = ctx.map.index_holders();
-            let matters = |id| holders.contains(&id) || ctx.map.recoveries.contains_key(&id);
-            self.lives.retain(|&id| id == ctx.me || matters(id));
+        if self.lives.insert(ctx.me) && self.lives.len() > MOST_LIVES {
+            self.lives.pop_first();
         }
         let ended = self.kept.extract_if(.., |&id, kept| {
             let (row, is_shown) = (ctx.shard(id), is_shown(ctx, id));
