@@ -25,5 +25,5 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [old-writes-after-a-rejoin](old-writes-after-a-rejoin.md) | 2027-01-10 | A frozen node that joined again applied old writes before it had found its freeze. |
 | [freeze-taken-for-drift](freeze-taken-for-drift.md) | 2027-01-10 | A freeze at the end of a long cut was taken for drift, and old writes applied. |
 | [returning-clock-looks-like-a-freeze](returning-clock-looks-like-a-freeze.md) | 2027-01-10 | The return of a server with a fast clock made every node refuse writes. |
-| [server-frozen-with-the-writer](server-frozen-with-the-writer.md) | 2027-01-10 | A memory server that was frozen with a node hid the freeze (partly open). |
+| [server-frozen-with-the-writer](server-frozen-with-the-writer.md) | 2027-01-10 | A memory server that was frozen with a node hid the freeze. |
 | [late-replies-look-like-a-freeze](late-replies-look-like-a-freeze.md) | 2027-01-10 | Drift behind late replies passed for a freeze, and keys expired early. |

@@ -23,3 +23,10 @@ Dumps have format 5, with a label of the part and the time. In JSON the first li
 ## The cost
 
 0.4.0 cannot read the binary format. Some parts without the others, and a filtered JSON dump that kept just one of its two ends, need `--as-written`. A stale part that is under 12 hours older only gets a note.
+
+## A stale part of the same day, 2027-01-10
+
+That last case shows at once: set a part's time ten minutes back, as an hourly job with one failed part would leave it, and `load` stored its old values with a note.
+No threshold can tell such a part from a repeated one, so `load` now refuses whenever parts did not begin together, which it takes as within a minute. `--parts-within` lets the operator say what only the operator knows, and keeps the other checks on.
+
+A name for each run in the label would have needed a new format and a flag on every host, and a job that always passes the same name would have the bug again.

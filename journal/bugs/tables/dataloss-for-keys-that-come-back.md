@@ -54,3 +54,12 @@ The memory ends with the recovery's row, 5 s after the shards were dealt out. Af
 An heir that has not loaded by then is still not covered, as when it has no room to own the shard. `a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables` is expected to fail.
 
 The cost is a field in the coordinators' snapshot. And if a node's host loses power up to 5 s before its tables' servers, `accept-loss` can need `--give-up-down-servers`, as it does when they fail together.
+
+## Two ways in which the holder was still forgotten, 2027-01-10
+
+- The state remembered who had an index only as long as that node's recovery, which is 5 s. It now remembers until the shard's epoch changes, the node offers the index, or its process is known to have ended. The node in turn remembers its earlier lives, so that it can say that it no longer has one.
+- If all coordinators restarted while the node was paused, none had heard it, and so none waited for it. They now wait for such a node as for any other.
+
+The cost is after a power cut of everything. If a steward does not come back at its address, its keys answer `TRYAGAIN` and `accept-loss` names it and refuses, until the operator gives it up. Nobody else can know that it is dead.
+
+The tests are `a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables` and `a_silent_node_is_waited_for_although_no_coordinator_has_ever_heard_it` in `crates/control/tests/cluster/stranded.rs`.

@@ -1,6 +1,7 @@
 //! What a dump says of itself, by which a load knows whether it has all of it, and each key only once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hotshard_control::Era;
@@ -8,8 +9,6 @@ use hotshard_format::time::UnixMillis;
 
 use super::Notes;
 
-/// Parts that began further apart are taken to be from different nights.
-const MOST_HOURS_APART: u64 = 12;
 const HINT: &str = "Pass --as-written to load what there is";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,8 +46,8 @@ pub enum Sign {
 }
 
 /// Fails if a dump lacks its start or its end, or two may have the same keys.
-/// If it `needs_all` parts, it also fails if one is missing or stale.
-pub fn check(signs: &[Sign], needs_all: bool, notes: &mut Notes) -> Result<()> {
+/// It also fails if parts did not begin `within` that time of each other, or if it `needs_all` and one is missing.
+pub fn check(signs: &[Sign], needs_all: bool, within: Duration, notes: &mut Notes) -> Result<()> {
     let (mut starts, mut ends) = (BTreeSet::new(), BTreeSet::new());
     // For each dump, when each part began.
     let mut dumps = BTreeMap::<_, BTreeMap<u32, u64>>::new();
@@ -71,16 +70,11 @@ pub fn check(signs: &[Sign], needs_all: bool, notes: &mut Notes) -> Result<()> {
             notes.add(|| format!("the dump has {parts} parts,"), "and not all of them are loaded");
         } else if let Some((oldest, began)) = found.iter().min_by_key(|(_, began)| **began) {
             let seconds = found.values().map(|it| (it - began) / 1000).max().unwrap_or(0);
-            let age =
-                || format!("part {oldest}/{parts} of the dump is {seconds} s older than another,");
             ensure!(
-                seconds <= MOST_HOURS_APART * 3600,
-                "{} so it seems to be left from an earlier run. {HINT}",
-                age()
+                seconds <= within.as_secs(),
+                "part {oldest}/{parts} of the dump is {seconds} s older than another, so it may be \
+                 left from an earlier run. If all are from one run, pass --parts-within {seconds}s"
             );
-            if seconds > 0 {
-                notes.add(age, "so make sure that all are from one run");
-            }
         }
     }
     refuse_overlap(signs)

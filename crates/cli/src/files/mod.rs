@@ -72,6 +72,9 @@ pub struct Options {
     /// repeated header, and rows beside an expiry column that is not read. Implies --overwrite
     #[arg(long)]
     pub as_written: bool,
+    /// Take a dump's parts for one run if they began within this time of each other
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    pub parts_within: std::time::Duration,
     #[command(flatten)]
     columns: ColumnOptions,
     #[command(flatten)]

@@ -124,7 +124,7 @@ impl<'a> Source<'a> {
         if self.options.as_written {
             Ok(())
         } else {
-            label::check(signs, self.needs_all_parts, notes)
+            label::check(signs, self.needs_all_parts, self.options.parts_within, notes)
         }
     }
 

@@ -240,8 +240,12 @@ fn a_dump_that_is_cut_short_or_lacks_a_part_or_has_a_stale_one_is_refused() {
     assert_refused(folder(&[&one, start.as_bytes()]), "cut short");
     folder(&[&one, start.as_bytes(), rest.as_bytes()]).unwrap();
     let began: u64 = start.rsplit(' ').nth(1).unwrap().parse().unwrap();
-    let stale = two.replace(&format!(" {began} "), &format!(" {} ", began - 86_400_000));
-    assert_refused(folder(&[&one, stale.as_bytes()]), "left from an earlier run");
+    for minutes in [24 * 60, 10] {
+        let stale = two.replace(&format!(" {began} "), &format!(" {} ", began - minutes * 60_000));
+        let files = [("d/a", &one[..]), ("d/b", stale.as_bytes())];
+        assert_refused(dry_run(&files, "d"), "left from an earlier run");
+        assert_eq!(dry_run(&files, "d --parts-within 1h").is_ok(), minutes < 60);
+    }
 }
 
 #[test]
