@@ -31,3 +31,4 @@ These bugs are about building, running, watching and upgrading a cluster. The [d
 | [unraised-formats](unraised-formats.md) | 2027-01-09 | Formats and steps had changed since 0.4.0 under its versions, so its folders would not have opened. |
 | [healthy-with-no-leases](healthy-with-no-leases.md) | 2027-01-10 | `status` said healthy while no node had a lease. |
 | [rack-claim-ignores-cuts](rack-claim-ignores-cuts.md) | 2027-01-10 | `survives_rack_loss` ignored cuts between coordinators, and nodes that were left out. |
+| [rollback-stops-a-second-server](rollback-stops-a-second-server.md) | 2027-01-10 | A rollback under Kubernetes stopped a second memory server. |

@@ -10,6 +10,8 @@ import rig
 
 TOKEN = "only-for-this-test"
 GRACE_SECONDS = 0.2
+# A pod waits this long for its image. Repair waits about as long for a server that is away, so a small pool stays exposed too.
+PULL_SECONDS = 3
 
 
 def kubectl(*words, **options):
@@ -57,7 +59,7 @@ class Kubelet:
     """A pod whose image is `broken` runs and never serves. The grace period is far shorter than a drain."""
 
     def __init__(self, c):
-        self.c, self.images, self.uids = c, {}, {}
+        self.c, self.images, self.made = c, {}, {}
         # The pods that were stopped while that could lose data.
         self.unsafe = []
 
@@ -69,16 +71,17 @@ class Kubelet:
             if "deletionTimestamp" in pod["metadata"]:
                 self.stop(name, server)
                 continue
-            if self.uids.get(name) != uid:
-                self.uids[name], self.images[name] = uid, pod["spec"]["containers"][0]["image"]
-                if self.images[name] != "broken" and not server.alive():
-                    server.start()
+            self.images[name] = pod["spec"]["containers"][0]["image"]
+            age = rig.now() - self.made.setdefault(uid, rig.now())
+            if age >= PULL_SECONDS and self.images[name] != "broken" and not server.alive():
+                server.start()
             status = {"phase": "Running", "conditions": [{"type": "Ready", "status": str(is_ready(server))}]}
             if status["conditions"] != [{key: it[key] for key in ("type", "status")} for it in pod["status"].get("conditions", [])]:
                 kubectl("patch", "pod", name, "--subresource=status", "--type=merge", "-p", json.dumps({"status": status}))
 
     def stop(self, name, server):
-        if server.alive() and self.c.wait(lambda _: True, 30)["under_replicated"]:
+        running = sum(it.alive() for it in self.c.servers)
+        if server.alive() and self.c.wait(lambda status: status["memory_servers"] <= running, 60)["under_replicated"]:
             self.unsafe.append(name)
         server.signal(signal.SIGTERM)
         rig.sleep(GRACE_SECONDS)
