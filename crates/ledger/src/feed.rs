@@ -15,7 +15,6 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
-use crate::rival::Rival;
 use crate::standing::{LEAST_SPAN, Standing};
 
 const FILE: &str = "feed.db";
@@ -65,11 +64,7 @@ pub struct Head {
     /// In the cluster of its standing.
     #[serde(deserialize_with = "database::appended")]
     pub doubts: Doubts,
-    #[serde(deserialize_with = "database::appended")]
-    pub rival: Option<Rival>,
-    /// The ids of the map's runs that were made from this folder. They stay its own if it moves and so gets another name.
-    #[serde(deserialize_with = "database::appended")]
-    pub own_runs: Vec<u64>,
+    // Release 0.5.0 appended two more fields, which are ignored. So a further one needs a new format.
 }
 
 /// Tells a file from its copies. It leaves out the device, whose number can change at a reboot.
@@ -84,15 +79,11 @@ impl Birth {
         let file = fs::metadata(folder.join(FILE))?;
         Ok(Self { inode: file.ino(), time: file.created().ok() })
     }
-
-    fn name(self, head: &Head) -> u64 {
-        checksum_of(&seal(&head.identity.to_le_bytes(), &self))
-    }
 }
 
 /// Tells a folder from all others, even from its backups, which have older values.
 pub fn name_of(folder: &Path, head: &Head) -> Result<u64> {
-    Ok(Birth::of(folder)?.name(head))
+    Ok(checksum_of(&seal(&head.identity.to_le_bytes(), &Birth::of(folder)?)))
 }
 
 impl Head {
@@ -285,8 +276,6 @@ impl Writer {
             skipped: 0,
             file: None,
             doubts: Doubts::default(),
-            rival: None,
-            own_runs: Vec::new(),
         };
         let database = database::create(&folder.join(FILE), TABLE, &first)?;
         let stored = Head::read(&database)?;
@@ -296,7 +285,6 @@ impl Writer {
             // With no cluster, the follower starts over.
             (head.selection, head.position.cluster) = (first.selection, 0);
             head.standing.lapse();
-            head.rival.iter_mut().for_each(|it| it.is_sure = false);
         }
         let witness =
             File::options().write(true).create(true).truncate(false).open(folder.join(WITNESS))?;
@@ -311,11 +299,6 @@ impl Writer {
         }
         let leaps = head.identity != identity;
         Ok(Self { database, file, witness, head, stored, held_until: 0, leaps, awaits_fold: false })
-    }
-
-    /// See [`name_of`].
-    pub fn name(&self) -> u64 {
-        self.file.name(&self.head)
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.

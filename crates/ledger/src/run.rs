@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 
 use crate::Selection;
 use crate::feed::{Block, Kept, Reader, Retention, Writer};
-use crate::rival::Rival;
 use crate::scan::{Need, Scan};
 use crate::standing::Timing;
 use crate::values::{Present, Stamp, Values};
@@ -248,29 +247,9 @@ impl Parts<'_> {
         pages.iter_mut().for_each(|page| self.sift(page, (&mut changes, &mut latest)));
         pages.retain(|page| !page.groups.is_empty());
         let State { folded, scans, scanned, .. } = *self.shared.state.lock();
-        let name = writer.name();
         let (head, is_awaited) =
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         head.standing.learn_span(delivery.ids_span);
-        let era = Stamp { cluster, version: delivery.last_forfeit };
-        let is_first_era = era.version == MapVersion(0);
-        head.rival.take_if(|it| it.era != era);
-        let (own, others): (Vec<_>, Vec<_>) = restores
-            .runs_of_any(self.selection)
-            .partition(|run| run.folder == name || head.own_runs.contains(&run.id));
-        if !own.is_empty() {
-            head.own_runs = own.iter().map(|run| run.id).collect();
-        }
-        for run in others {
-            // Before a cluster's first era, a folder has only what it has brought from another.
-            let is_whole_here = head.is_whole && head.standing.whole_since.cluster == cluster;
-            let has_no_past = is_first_era && (is_whole_here || scanned.cluster == cluster);
-            let has_come_late = head.standing.whole_since.cluster != cluster;
-            let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past && !has_come_late;
-            let Rival { keys, .. } =
-                head.rival.get_or_insert(Rival { era, is_sure, scanned, keys: Vec::new() });
-            keys.extend((!keys.contains(&run.keys)).then(|| run.keys.clone()));
-        }
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
             if matches!(how, Beginning::After(_))
@@ -286,10 +265,6 @@ impl Parts<'_> {
             writer.leaps = true;
             let is_foreign = restores.guard_of_any(self.selection) >= Some(Guard::Foreign);
             head.standing.begin((how, since), scanned, is_foreign);
-        }
-        // A later gap may hide changes from before the loss.
-        if let Some(rival) = head.rival.as_mut().filter(|_| !is_first_era) {
-            rival.is_sure &= !head.standing.has_lapsed(scanned);
         }
         // A ledger that starts over has other reasons to doubt all that it had.
         let starts_over = matches!(begins, Some(Beginning::First | Beginning::Late));

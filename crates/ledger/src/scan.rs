@@ -126,7 +126,7 @@ impl Need {
             row.map(|row| match row.value {
                 None => Row { stamp: self.from, ..row },
                 Some(_) if self.is_restored || present.has(row.stamp) => {
-                    Row { stamp: self.from, time, value: None, ..row }
+                    Row { stamp: self.from, time, value: None }
                 }
                 Some(_) => Row { stamp: Stamp::GIVEN_UP, ..row },
             })

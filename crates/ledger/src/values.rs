@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
 use crate::feed::{self, Blocks, Retention};
-use crate::rival::Own;
 
 const FILE: &str = "values.db";
 const LOG: &str = "values.db-wal";
@@ -83,8 +82,7 @@ pub struct Row {
     pub time: UnixMillis,
     /// `None` if the key was deleted.
     pub value: Option<Value>,
-    #[serde(deserialize_with = "database::appended")]
-    pub own: Option<Box<Own>>,
+    // Release 0.5.0 appended a field, which is ignored. So a further one needs a new format.
 }
 
 impl Row {
@@ -95,9 +93,7 @@ impl Row {
 
     /// About what it takes in a hash table.
     fn room(&self) -> usize {
-        let room = |value: &Option<Value>| value.as_ref().map_or(0, |it| it.bytes.capacity());
-        let own = self.own.as_ref().map_or(0, |own| size_of::<Own>() + room(&own.value));
-        2 * size_of::<Self>() + room(&self.value) + own
+        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
     }
 }
 
@@ -116,8 +112,6 @@ pub struct Head {
 pub struct Values {
     database: Connection,
     pub head: Head,
-    /// The era of the feed's [rival](crate::rival), as of the last blocks that were read.
-    pub rivalled: Option<Stamp>,
     folder: PathBuf,
     /// The inode of the [`INDEX`] that it uses.
     index: Option<u64>,
@@ -168,8 +162,7 @@ impl Values {
         let head: Head = read_head(&database)?;
         ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
         ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
-        let rivalled = feed.rival.as_ref().map(|it| it.era);
-        Ok(Self { database, head, rivalled, folder: folder.into(), index: index_of(folder) })
+        Ok(Self { database, head, folder: folder.into(), index: index_of(folder) })
     }
 
     /// Whether a [snapshot](Self::snapshot) keeps the log from being reused, and that has grown long.
@@ -190,14 +183,13 @@ impl Values {
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
     pub fn unfolded(
-        &mut self,
+        &self,
         feed: &impl Blocks,
         most: usize,
     ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
         let (mut rows, mut bytes, mut next) =
             (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
-        let feed::Head { blocks, rival, .. } = feed.head()?;
-        self.rivalled = rival.map(|it| it.era);
+        let blocks = feed.head()?.blocks;
         while next < blocks.end && bytes < most {
             let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
             let (block, _) = feed.block(next)?.with_context(lacking)?;
@@ -207,19 +199,13 @@ impl Values {
                     match rows.get_mut(group.key) {
                         Some(row) => {
                             bytes -= row.room();
-                            let is_earlier = |era: &Stamp| !row.stamp.has_reached(*era);
-                            if let Some(era) = self.rivalled.filter(is_earlier) {
-                                let next = Row { stamp, time: page.time, value: None, own: None };
-                                *row = next.after(Some(row.clone()), Some(era));
-                            }
                             (row.stamp, row.time) = (stamp, page.time);
                             row.value = group.left.map(|held| Value::over(row.value.take(), held));
                             bytes += row.room();
                         }
                         None => {
                             let value = group.left.map(|held| Value::over(None, held));
-                            let own = Own::of_new(&group, self.rivalled);
-                            let row = Row { stamp, time: page.time, value, own };
+                            let row = Row { stamp, time: page.time, value };
                             bytes += group.key.len() + row.room();
                             rows.insert(group.key.into(), row);
                         }
@@ -233,8 +219,7 @@ impl Values {
 
     /// Folds in all blocks that there are now.
     pub fn fold(&mut self, feed: &impl Blocks) -> Result<()> {
-        let feed::Head { blocks, rival, .. } = feed.head()?;
-        self.rivalled = rival.map(|it| it.era);
+        let blocks = feed.head()?.blocks;
         while self.head.folded < blocks.end {
             let rows;
             (rows, self.head.folded) = self.unfolded(feed, FOLD_BYTES)?;
@@ -256,7 +241,7 @@ impl Values {
         self.edit(found, |old, value| match old.filter(|old| old.stamp.has_reached(since)) {
             Some(old) if old.stamp.has_reached(stamp) => Some(old),
             Some(old) => Some(Row { stamp, ..old }),
-            None => Some(Row { stamp, time, value: Some(value), own: None }),
+            None => Some(Row { stamp, time, value: Some(value) }),
         })
     }
 
@@ -271,8 +256,7 @@ impl Values {
         let mut old = Vec::new();
         self.each(|key, row| {
             let is_old = row.value.is_none() && retention.is_over(row.time, now);
-            let is_needed = since.is_some_and(|it| row.stamp.has_reached(it))
-                || row.keeps_a_value(self.rivalled);
+            let is_needed = since.is_some_and(|it| row.stamp.has_reached(it));
             old.extend((is_old && !is_needed).then(|| (key.to_vec(), ())));
             Ok(())
         })?;
@@ -295,8 +279,7 @@ impl Values {
             for (key, given) in keys {
                 let old: Option<Vec<u8>> = select.query_row([&key], |row| row.get(0)).optional()?;
                 let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
-                let before = self.rivalled.and_then(|_| row.clone());
-                let new = change(row, given).map(|it| seal(&key, &it.after(before, self.rivalled)));
+                let new = change(row, given).map(|it| seal(&key, &it));
                 let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
                 self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
                 new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;

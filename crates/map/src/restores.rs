@@ -39,7 +39,7 @@ pub struct Run {
     /// The identity of the ledger's folder.
     pub folder: u64,
     pub guard: Guard,
-    /// It takes back what another folder has restored.
+    /// Only release 0.5.0 sets it, for a run that takes back what another folder has restored.
     pub overrules: bool,
     pub has_ended: bool,
     /// When it ended, if the keys to which it gave no ids may have had some.

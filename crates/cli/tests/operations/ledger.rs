@@ -273,11 +273,13 @@ fn a_second_restore_undoes_no_delete() {
     let Local { cluster, dir: _dir } = old;
     drop(cluster);
     let new = Local::start();
-    for (line, restored) in [("restore", 2), ("restore", 0), ("restore --replace", 2)] {
+    for (line, restored) in [("restore", 2), ("restore", 0)] {
         let text = succeeds(new.command(line).arg(&data));
         assert_eq!(ask::<i64>(&mut new.redis(0), "DEL budget:1 user:1"), restored, "{text}");
         assert_eq!(text.contains("No key of this ledger waits"), restored == 0, "{text}");
     }
+    fails(new.command("restore --replace").arg(&data), "restored already");
+    assert_eq!(ask::<i64>(&mut new.redis(0), "EXISTS budget:1 user:1"), 0);
 }
 
 /// The busy budget loses its steward and the first chunk of its ids, which is then accepted.

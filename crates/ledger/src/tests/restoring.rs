@@ -1,12 +1,11 @@
 //! What a folder lets a restore claim.
 
-use hotshard_map::{Guard, Map, Run};
+use hotshard_map::Map;
 
 use super::*;
 use crate::Readiness;
-use crate::rival::Rival;
 use crate::standing::Standing;
-use crate::values::{Row, Value};
+use crate::values::Row;
 
 /// The number of the key's ids, and whether it may lack some.
 fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
@@ -76,7 +75,7 @@ fn a_key_that_a_scan_did_not_find_may_have_been_charged_in_the_gap() {
 #[test]
 fn a_delete_outlasts_the_retention_while_a_scan_may_have_found_its_key() {
     let mut folder = Folder::new();
-    let deleted = Row { stamp: stamp(7), time: UnixMillis(0), value: None, own: None };
+    let deleted = Row { stamp: stamp(7), time: UnixMillis(0), value: None };
     folder.values.edit([(b"a".to_vec(), deleted)], |_, row| Some(row)).unwrap();
     let (none, now) = (Retention { age: Duration::ZERO, bytes: 0 }, UnixMillis(9));
     folder.values.purge(none, now, Some(stamp(6))).unwrap();
@@ -84,60 +83,6 @@ fn a_delete_outlasts_the_retention_while_a_scan_may_have_found_its_key() {
     assert_eq!(saved(folder.dir.path(), present(8, 0)).unwrap(), expected([("a", Some(""), 0)]));
     folder.values.purge(none, now, None).unwrap();
     assert!(folder.values.is_empty());
-}
-
-#[test]
-fn own_values_outlast_a_rivals_restore_however_they_are_folded() {
-    for folds in 0..8 {
-        let mut folder = Folder::new();
-        // Only a scan has found this one, and the rival lacks it.
-        folder.values.merge(found(b"scanned"), stamp(0), (stamp(0), UnixMillis(0))).unwrap();
-        let (era, keys) = (stamp(5), vec![selection()]);
-        folder.writer.head.rival = Some(Rival { era, is_sure: true, scanned: stamp(0), keys });
-        let changes = [(1, b"a", 8), (6, b"a", 90), (7, b"a", 89), (8, b"b", 90)];
-        for (nth, (second, key, left)) in changes.into_iter().enumerate() {
-            folder.add(spend(second, key, Some(left)), ALL);
-            (folds >> nth & 1 == 1).then(|| folder.fold());
-        }
-        let need = Need { since: stamp(0), from: stamp(5), is_restored: true };
-        if folds & 4 > 0 {
-            need.meet(present(CLUSTER, 5), &selection(), &mut folder.values).unwrap();
-        }
-        let none = Retention { age: Duration::ZERO, bytes: 0 };
-        folder.values.purge(none, UnixMillis(u64::MAX), None).unwrap();
-
-        let (mut saved, mut all) = (Saved::open(folder.dir.path()).unwrap(), BTreeMap::new());
-        saved.go_back_before(present(CLUSTER, 5), true).unwrap();
-        let note = |key: &[u8], last| {
-            all.insert(key.to_vec(), last);
-        };
-        saved.each_value(present(CLUSTER, 5), note).unwrap();
-        let own = |bytes: &[u8]| {
-            Last::Earlier(Some(Value { kind: Kind::String, bytes: bytes.into(), expires: None }))
-        };
-        // No restore has made the second key, so it stays.
-        let values = Vec::from_iter(all.into_values());
-        assert_eq!(values, [own(b"8"), Last::Present, own(b"2")], "{folds:b}");
-    }
-}
-
-#[test]
-fn a_key_counts_as_a_clients_only_while_the_feed_would_show_the_folders_own_restore() {
-    let (keys, guard) = (selection(), Guard::Replaced);
-    let run =
-        Run { id: 2, keys, folder: 0, guard, overrules: true, has_ended: true, lacked_ids: None };
-    let none = Retention { age: Duration::ZERO, bytes: 0 };
-    for (own_runs, retention, left) in [(vec![1], ALL, 0), (vec![], none, 0), (vec![1], none, 1)] {
-        let mut folder = Folder::new();
-        folder.writer.head.own_runs = own_runs;
-        for second in [6, 200, 400] {
-            folder.add(spend(second, b"a", Some(9)), retention);
-            folder.fold();
-        }
-        let mut saved = Saved::open(folder.dir.path()).unwrap();
-        let remaining = saved.go_back_before(present(CLUSTER, 5), true).unwrap();
-        assert_eq!(remaining.count_left_by(&[&run]), left);
-    }
 }
 
 #[test]

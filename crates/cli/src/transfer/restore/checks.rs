@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Kind, REQUEST_LIMIT, Store, UnixMillis};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
-use hotshard_map::{Guard, Map, Restores};
+use hotshard_map::{Guard, Map};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,6 +21,7 @@ const STARTING: Duration = Duration::from_secs(5);
 const KEYS_AT_ONCE: usize = 256;
 const OR_STALE: &str =
     "to store its values all the same, which can undo spends and deletes, add --stale";
+const OR_NEW_CLUSTER: &str = "restore it in a new cluster";
 
 pub struct Checks<'a> {
     pub args: &'a Args,
@@ -57,18 +58,30 @@ impl Checks<'_> {
             "these keys wait for an earlier cluster's values, and this ledger began with the present one; \
              use another ledger's folder, or {OR_STALE}"
         );
+        let runs = || restores.runs_of_any(keys);
+        // A folder that has moved cannot be told from a backup.
+        let others = || runs().filter(|run| run.folder != saved.identity);
+        ensure!(
+            !others().any(|run| !run.has_ended),
+            "a restore of these keys from another folder has not ended, and its values do not go with this \
+             one's ids; run that again, or {OR_NEW_CLUSTER}"
+        );
         if self.args.replace {
+            ensure!(
+                !runs().any(|run| run.has_ended),
+                "these keys have been restored already, and --replace would undo what was written since; \
+                 if this folder has better values, {OR_NEW_CLUSTER}"
+            );
             return Ok(Some(Guard::Replaced));
         }
         ensure!(
             guard != Some(Guard::Replaced),
             "a restore with --replace has not ended; run that again"
         );
-        let mut others = restores.runs_of_any(keys).filter(|run| !saved.has_made(run));
         ensure!(
-            !others.any(|run| !run.has_ended || guard.is_none()),
-            "these keys have been given another ledger's values, which do not go with this one's ids; \
-             to overwrite them and all that was written since, add --replace"
+            guard.is_some() || others().next().is_none(),
+            "these keys have been restored already, from another folder or before this one was moved; \
+             if this folder has better values, {OR_NEW_CLUSTER}"
         );
         if restores.have_ended(keys) {
             return Ok(None);
@@ -118,31 +131,6 @@ impl Checks<'_> {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Fails unless the folder still has its own values for the keys that were given another one's.
-    pub fn expect_own_values(&self, restores: &Restores) -> Result<()> {
-        let mut saved = Saved::open(&self.args.data)?;
-        // A scan has since made a stale ledger current, but only with another one's values.
-        ensure!(
-            self.args.stale || !saved.was_stale_before_rival(self.present),
-            "the ledger's values may be out of date, or it cannot tell which keys the other ledger's restore made, \
-             since it was behind or had not joined then; use another ledger's folder, or {OR_STALE}"
-        );
-        let (own, others): (Vec<_>, Vec<_>) =
-            restores.runs_of_any(&saved.selection).partition(|run| saved.has_made(run));
-        // Keys that are half replaced stay closed until a run ends.
-        if own.iter().any(|run| run.guard == Guard::Replaced && !run.has_ended) {
-            return Ok(());
-        }
-        let left = saved.go_back_before(self.present, true)?.count_left_by(&others);
-        ensure!(
-            left == 0,
-            "the ledger has followed a restore, and no longer has its own values for {}, which would stay as \
-             the other ledger's restore has left them; use a backup of this folder from before that, or another ledger's",
-            plural(left as u64, "key")
-        );
-        Ok(())
     }
 
     /// No key is stored that the folder has heard of since the last loss, so the cluster must hold those as the

@@ -29,7 +29,8 @@ pub struct Args {
     /// The ledger's folder. The ledger may be running or not
     #[arg(value_name = "DATA")]
     data: PathBuf,
-    /// Make the ledger's keys just as it has them, which overwrites and deletes live ones. They take no writes meanwhile
+    /// Make the ledger's keys just as it has them, which overwrites and deletes live ones. They take no writes meanwhile.
+    /// It is refused once another restore has given the keys their values
     #[arg(long)]
     replace: bool,
     /// In a new cluster, go on although it has other values for some of the ledger's keys, and keep those
@@ -111,13 +112,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
     }
     let doubtful = checks.count_doubtful(restores.guarded)?;
     let id = u64::from_le_bytes(hotshard_link::random()) | 1;
-    let overrules = guard == Guard::Replaced
-        && restores
-            .runs_of_any(&keys)
-            .any(|it| !saved.has_made(it) || it.overrules && !it.has_ended);
-    if overrules {
-        checks.expect_own_values(restores)?;
-    } else if checks.args.replace
+    if checks.args.replace
         && checks.args.stale
         // Keys that are half replaced stay closed until a run ends.
         && restores.guard_of_any(&keys) < Some(Guard::Replaced)
@@ -129,7 +124,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
         keys,
         folder: saved.identity,
         guard,
-        overrules,
+        overrules: false,
         has_ended: false,
         lacked_ids: None,
     };
@@ -156,11 +151,8 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
     let Checks { args, store, present } = *checks;
     let Feed { restores, ids_span, .. } = checks.map(MapVersion(1))?.feed;
     let span = ids_span.max(Duration::from_secs(args.remember_ids.into()));
-    let overrules = restores.run(run).context(OVERTAKEN)?.overrules;
-    let (mut saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
-    if overrules {
-        saved.go_back_before(present, !args.stale)?;
-    }
+    ensure!(restores.run(run).is_some(), OVERTAKEN);
+    let (saved, mut sender) = (Saved::open(&args.data)?, Sender::new(store, run, restores));
     // A ledger forgets a deleted key in time, so only one that is up to date can tell that a live key is too many.
     let mut unknown =
         if args.replace && !args.stale { checks.live_keys(&saved)? } else { Default::default() };
@@ -170,8 +162,6 @@ fn store(checks: &Checks<'_>, run: u64) -> Result<Summary> {
             let value = match last {
                 Last::Earlier(value) => Some(value),
                 Last::GivenUp(value) => Some(args.stale.then_some(value)),
-                // Its value stays the other folder's, and so do its ids.
-                Last::Present if overrules => return Ok(()),
                 Last::Present => None,
             };
             sender.add(key, ids, value.map(|value| last_step(value, args.replace)))

@@ -276,7 +276,8 @@ fn a_second_run_clears_no_mark_that_the_first_has_left_for_lacking_ids() {
     succeeds(&mut local.command("restore late"));
     drop(ledger);
     let _ledger = super::scanned(&local, "--data late");
-    succeeds(&mut local.command("restore late --replace"));
+    fails(&mut local.command("restore late --replace"), "restored already");
+    succeeds(&mut local.command("restore late"));
     assert_no_repeat_is_charged(&local);
 }
 
@@ -286,7 +287,7 @@ fn a_ledger_that_brought_nothing_to_a_new_cluster_replaces_nothing() {
     let _ledger = super::scanned_with(&new, "--prefix budget: user: --data empty");
     succeeds(&mut new.command("restore old"));
     tail(&new, "empty", 2);
-    fails(&mut new.command("restore empty --replace"), "may be out of date");
+    fails(&mut new.command("restore empty --replace"), "restored already");
     assert_eq!(budgets(&new), [Some(1000)]);
 }
 
@@ -367,228 +368,60 @@ fn a_second_ledger_adds_no_ids_to_the_first_ones_balance() {
     drop(cluster);
     let new = new_cluster_after(&["SET budget:0 1000"]);
     succeeds(&mut new.command("restore old"));
-    fails(new.command("restore").arg(ahead.path().join("old")), "another ledger's values");
+    fails(new.command("restore").arg(ahead.path().join("old")), "restored already");
     write(&new, &[spend]);
     assert_eq!(budgets(&new), [Some(700)]);
 }
 
 #[test]
-fn a_better_ledger_that_has_followed_anothers_restore_can_still_replace_it() {
-    let spend = "HS.SPEND budget:0 300 bid";
-    let Local { cluster, dir: ahead } = new_cluster_after(&["SET budget:0 1000", spend]);
-    drop(cluster);
-    let new = new_cluster_after(&["SET budget:0 1000"]);
-    fs::rename(ahead.path().join("old"), new.path("ahead")).unwrap();
-    let _ledger = Running::start(&mut new.command("ledger --data ahead --prefix budget: user:"));
-    assert_eq!(tail(&new, "ahead", 3)[2]["op"], "gap");
-    succeeds(&mut new.command("restore old"));
-    succeeds(&mut new.command("restore ahead --replace"));
-    assert_eq!(ask::<(i64, i64)>(&mut new.redis(0), spend), (1, 700));
-    assert_eq!(budgets(&new), [Some(700)]);
-}
-
-#[test]
-fn a_better_ledger_can_replace_anothers_restore_with_what_only_its_scan_had_found() {
-    let mut local = Local::with(|spec| spec.ledger = vec!["key:".into()]);
-    write(&local, &["MSET key:0 1000 key:1 1000"]);
-    tail(&local, "ledger-0", 2);
-    local.cluster.kill(Role::Ledger, 0).unwrap();
-    write(&local, &["DECRBY key:0 900", "DEL key:1", "SET key:2 7"]);
-    let _good = super::scanned(&local, "--data good");
-    lose_all(&mut local);
-    let _empty = Running::start(&mut local.command("ledger --data empty --prefix key:"));
-    eventually("the ledger has a folder", || local.path("empty/synced").exists());
-    tail(&local, "empty", 1);
-    succeeds(&mut local.command("restore ledger-0 --stale"));
-    let keys = || ask::<[Option<i64>; 3]>(&mut local.redis(0), "MGET key:0 key:1 key:2");
-    assert_eq!(keys(), [Some(1000), Some(1000), None]);
-    write(&local, &["SET key:2 8", "SET key:new 5"]);
-    eventually("the better ledger has followed", || {
-        let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
-        text.matches(r#""op":"set""#).count() == 4
-    });
-    fails(&mut local.command("restore empty --replace"), "may be out of date");
-    succeeds(&mut local.command("restore good --replace"));
-    assert_eq!(keys(), [Some(100), None, Some(7)]);
-    assert_eq!(ask::<i64>(&mut local.redis(0), "GET key:new"), 5, "no restore had made it");
-}
-
-#[test]
-fn a_ledger_can_replace_the_restore_of_its_own_backup() {
-    let mut local = with_dead_ledger();
-    succeeds(Command::new("cp").args(["-a", "ledger-0", "backup"]).current_dir(&local.dir));
-    local.cluster.restart(Role::Ledger, 0).unwrap();
-    write(&local, &["DECRBY budget:0 900"]);
-    settle(&local);
-    lose_all(&mut local);
-    succeeds(&mut local.command("restore backup --stale"));
-    assert_eq!(budgets(&local), [Some(1000)]);
-    settle(&local);
-    fails(&mut local.command("restore ledger-0"), "another ledger's values");
-    succeeds(&mut local.command("restore ledger-0 --replace"));
-    assert_eq!(budgets(&local), [Some(100)]);
-}
-
-fn move_the_folder(local: &Local) {
-    let moves = "cp -a ledger-0 moved && rm -r ledger-0 && mv moved ledger-0";
-    succeeds(Command::new("sh").args(["-c", moves]).current_dir(&local.dir));
-}
-
-/// A known issue: nothing tells it from a copy.
-#[test]
-#[should_panic(expected = "it is taken for a rival's")]
-fn a_folder_that_moves_before_it_has_seen_its_restore_knows_it_too() {
-    let mut local = with_dead_ledger();
-    lose_all(&mut local);
-    succeeds(&mut local.command("restore ledger-0 --stale"));
-    move_the_folder(&local);
-    let said = local.command("restore ledger-0 --stale").output().unwrap().stderr;
-    assert!(!String::from_utf8_lossy(&said).contains("add --replace"), "it is taken for a rival's");
-}
-
-#[test]
-fn a_folder_that_has_moved_takes_its_own_restore_for_no_rivals() {
-    let mut local = with_dead_ledger();
-    local.cluster.restart(Role::Ledger, 0).unwrap();
-    settle(&local);
-    lose_all(&mut local);
-    succeeds(&mut local.command("restore ledger-0"));
-    write(&local, &["DECRBY budget:0 400"]);
-    settle(&local);
-    local.cluster.kill(Role::Ledger, 0).unwrap();
-    move_the_folder(&local);
-    local.cluster.restart(Role::Ledger, 0).unwrap();
-    write(&local, &["DECRBY budget:0 500"]);
-    settle(&local);
-    succeeds(&mut local.command("restore ledger-0"));
-    succeeds(&mut local.command("restore ledger-0 --replace"));
-    assert_eq!(budgets(&local), [Some(100)]);
-}
-
-/// A cluster with the folder `ledger-0`, which has two keys of 1000, and the running ledger `good`. That has only
-/// scanned, after `key:0` fell to 100 and `key:1` was deleted.
-fn with_a_better_ledger() -> (Local, Running) {
-    let mut local = Local::with(|spec| spec.ledger = vec!["key:".into()]);
-    write(&local, &["MSET key:0 1000 key:1 1000"]);
-    tail(&local, "ledger-0", 2);
-    local.cluster.kill(Role::Ledger, 0).unwrap();
-    write(&local, &["DECRBY key:0 900", "DEL key:1"]);
-    let good = super::scanned(&local, "--data good");
-    (local, good)
-}
-
-/// Whether `restore good --replace` gives that ledger's values, or else is refused and changes nothing.
-fn is_replaced_or_refused(local: &Local) -> bool {
-    let done = local.command("restore good --replace").output().unwrap();
-    let keys: [Option<i64>; 2] = ask(&mut local.redis(0), "MGET key:0 key:1");
-    let complaint = String::from_utf8_lossy(&done.stderr);
-    eprintln!("the keys are {keys:?} after {}: {complaint}", done.status);
-    match done.status.success() {
-        true => keys == [Some(100), None],
-        false => complaint.contains("nothing was restored") && keys == [Some(1000); 2],
-    }
-}
-
-fn await_sets(local: &Local, least: usize) {
-    await_op(local, "set", least)
-}
-
-fn await_op(local: &Local, op: &str, least: usize) {
-    eventually("the better ledger has followed", || {
-        let text = succeeds(hotshard(["tail", "good"]).current_dir(&local.dir));
-        text.matches(&format!(r#""op":"{op}""#)).count() >= least
-    })
-}
-
-/// It still has its own value only if it sees the other's restore before it has folded its own.
-#[test]
-fn a_ledger_that_was_restored_first_can_replace_a_later_restore() {
-    let (mut local, _good) = with_a_better_ledger();
-    lose_all(&mut local);
-    succeeds(&mut local.command("restore good"));
-    await_sets(&local, 1);
-    succeeds(&mut local.command("restore ledger-0 --stale --replace"));
-    await_sets(&local, 3);
-    assert!(is_replaced_or_refused(&local), "the other's values stay");
-}
-
-#[test]
-fn a_ledger_that_has_folded_its_own_restore_refuses_to_replace_a_later_one() {
-    let (mut local, good) = with_a_better_ledger();
-    lose_all(&mut local);
-    succeeds(&mut local.command("restore good --stale"));
-    await_sets(&local, 1);
-    // It folds all that it has when it starts.
-    drop(good);
-    let _good = super::scanned(&local, "--data good");
-    succeeds(&mut local.command("restore ledger-0 --stale --replace"));
-    await_sets(&local, 3);
-    fails(&mut local.command("restore good --stale --replace"), "its own values for 1 key,");
-    write(&local, &["INCR key:0"]);
-    assert_eq!(ask::<[i64; 2]>(&mut local.redis(0), "MGET key:0 key:1"), [1001, 1000]);
-}
-
-/// It cannot tell a key that the other's restore made from a client's.
-#[test]
-fn a_ledger_that_joins_after_anothers_restore_can_replace_it() {
-    let (Local { cluster, dir }, good) = with_a_better_ledger();
-    drop((good, cluster));
-    let new = Local::start();
-    for folder in ["ledger-0", "good"] {
-        fs::rename(dir.path().join(folder), new.path(folder)).unwrap();
-    }
-    succeeds(&mut new.command("restore ledger-0"));
-    let _good = super::scanned(&new, "--data good");
-    assert!(is_replaced_or_refused(&new), "the other's values stay");
-    succeeds(&mut new.command("restore good --replace --stale"));
-    assert_eq!(ask::<i64>(&mut new.redis(0), "GET key:0"), 100);
-}
-
-/// It has `key:1` only from scans, and its feed lacks its own restore.
-#[test]
-fn a_ledger_that_joins_after_its_own_restore_leaves_no_key_deleted_by_anothers() {
-    let mut old = Local::with(|spec| spec.ledger = vec!["key:".into()]);
-    write(&old, &["SET key:0 1000"]);
-    settle(&old);
-    old.cluster.kill(Role::Ledger, 0).unwrap();
-    write(&old, &["SET key:1 7"]);
-    let good = super::scanned(&old, "--data good");
-    write(&old, &["DECRBY key:0 900"]);
-    await_op(&old, "increment", 1);
-    let Local { cluster, dir } = old;
-    drop((good, cluster));
-    let new = Local::start();
-    for folder in ["ledger-0", "good"] {
-        fs::rename(dir.path().join(folder), new.path(folder)).unwrap();
-    }
-    succeeds(&mut new.command("restore good --stale"));
-    let _good = super::scanned(&new, "--data good");
-    succeeds(&mut new.command("restore ledger-0 --replace"));
-    await_op(&new, "delete", 1);
-    let done = new.command("restore good --replace --stale").output().unwrap();
-    let complaint = String::from_utf8_lossy(&done.stderr);
-    let keys: [Option<i64>; 2] = ask(&mut new.redis(0), "MGET key:0 key:1");
-    if done.status.success() {
-        assert_eq!(keys, [Some(100), Some(7)], "the other's delete stays");
-    } else {
-        assert!(complaint.contains("no longer has its own values"), "{complaint}");
-        assert_eq!(keys, [Some(1000), None]);
-    }
-}
-
-/// A known issue: it goes back to the loss, and not just to the other's restore.
-#[test]
-#[should_panic(expected = "the delete is undone")]
-fn replacing_anothers_restore_undoes_no_delete_from_before_that() {
+fn no_folder_replaces_what_a_restore_has_given() {
     let mut local = with_dead_ledger();
     succeeds(Command::new("cp").args(["-a", "ledger-0", "backup"]).current_dir(&local.dir));
     lose_all(&mut local);
     write(&local, &["DEL budget:0"]);
     succeeds(&mut local.command("restore backup --stale"));
+    write(&local, &["SET budget:1 5"]);
     local.cluster.restart(Role::Ledger, 0).unwrap();
     catch_up(&local, "");
-    succeeds(&mut local.command("restore ledger-0 --replace --stale"));
-    assert_eq!(budgets(&local), [None], "the delete is undone");
+    for line in ["ledger-0", "ledger-0 --replace", "ledger-0 --replace --stale", "backup --replace"] {
+        fails(&mut local.command(&format!("restore {line}")), "restored already");
+    }
+    assert_eq!(budgets(&local), [None, Some(5)]);
+    assert_eq!(ask::<i64>(&mut local.redis(0), "INCR budget:1"), 6);
+}
+
+#[test]
+fn a_folder_that_has_moved_since_its_restore_undoes_nothing() {
+    let mut local = with_dead_ledger();
+    lose_all(&mut local);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    write(&local, &["DECRBY budget:0 400"]);
+    let moves = "cp -a ledger-0 moved && rm -r ledger-0 && mv moved ledger-0";
+    succeeds(Command::new("sh").args(["-c", moves]).current_dir(&local.dir));
+    for line in ["restore ledger-0 --stale", "restore ledger-0 --stale --replace"] {
+        fails(&mut local.command(line), "restored already");
+    }
+    assert_eq!(budgets(&local), [Some(600)]);
+}
+
+#[test]
+fn a_ledger_whose_restore_is_refused_gives_its_values_to_a_new_cluster() {
+    let mut local = Local::with(|spec| spec.ledger = vec!["key:".into()]);
+    write(&local, &["MSET key:0 1000 key:1 1000"]);
+    tail(&local, "ledger-0", 2);
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    write(&local, &["DECRBY key:0 900", "DEL key:1", "SET key:2 7"]);
+    let good = super::scanned(&local, "--data good");
+    lose_all(&mut local);
+    drop(good);
+    succeeds(&mut local.command("restore ledger-0 --stale"));
+    fails(&mut local.command("restore good --replace"), "in a new cluster");
+    let Local { cluster, dir } = local;
+    drop(cluster);
+    let new = Local::start();
+    succeeds(new.command("restore").arg(dir.path().join("good")));
+    let keys: [Option<i64>; 3] = ask(&mut new.redis(0), "MGET key:0 key:1 key:2");
+    assert_eq!(keys, [Some(100), None, Some(7)]);
 }
 
 #[test]
