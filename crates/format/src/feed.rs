@@ -278,6 +278,7 @@ impl<'a> Asked<'a> {
             | Write::Atomic(_)
             | Write::ReturnAtMost(_)
             | Write::AllOrNone
+            | Write::Unguarded(_)
             | Write::Restoring { .. }
             | Write::Outline(_) => return None,
         })

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use self::id::{IdDigest, WriteId};
 pub use self::outcome::{Error, Outcome};
 pub use self::restoring::Restoring;
+use crate::ids::MapVersion;
 use crate::fields::FieldsBuf;
 use crate::seen::{IdUse, Seen};
 use crate::time::UnixMillis;
@@ -111,6 +112,9 @@ pub enum Write {
     /// As the first step of a list, makes any step that fails fail the whole list.
     #[doc(hidden)]
     AllOrNone,
+    /// As a step, has the whole list refused where [`Condition::Unguarded`] would be.
+    #[doc(hidden)]
+    Unguarded(MapVersion),
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -164,6 +168,18 @@ impl Write {
         if let Self::Atomic(steps) = self { steps } else { std::slice::from_ref(self) }
     }
 
+    /// If it is from before a loss, the version of the map at which its sender saw no new guard.
+    #[doc(hidden)]
+    #[inline]
+    pub fn unguarded_since(&self) -> Option<MapVersion> {
+        self.steps().iter().find_map(|step| match step {
+            Self::Put { condition: Condition::Unguarded { since, .. }, .. }
+            | Self::PutHash { condition: Condition::Unguarded { since, .. }, .. }
+            | Self::Unguarded(since) => Some(*since),
+            _ => None,
+        })
+    }
+
     /// Whether it may need room for a new record.
     #[inline]
     pub fn stores(&self) -> bool {
@@ -192,6 +208,7 @@ impl Write {
                     | Self::GetFields(_)
                     | Self::ReturnAtMost(_)
                     | Self::AllOrNone
+                    | Self::Unguarded(_)
                     | Self::Outline(_)
                     | Self::Restoring(Restoring { up_to: None, lacks_ids: false, .. })
             )
@@ -346,9 +363,13 @@ pub enum Condition {
     Absent,
     Present,
     Equals(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Like `Always`, for a value from before a loss. A key that waits for a restore refuses it.
+    /// Like `Always` or `Absent`, for a value from before a loss. It is refused if its key waits for a
+    /// restore, or if any key has come to wait for one after that version of the map.
     #[doc(hidden)]
-    Unguarded,
+    Unguarded {
+        since: MapVersion,
+        if_absent: bool,
+    },
 }
 
 /// When a key expires.

@@ -20,7 +20,8 @@ pub fn action(write: &Write) -> Action {
         Write::Put { value, condition, expiry: life, return_old } => Action::Put {
             value: value.clone(),
             condition: match condition {
-                write::Condition::Always | write::Condition::Unguarded => Condition::Always,
+                write::Condition::Unguarded { if_absent: true, .. } => Condition::Absent,
+                write::Condition::Always | write::Condition::Unguarded { .. } => Condition::Always,
                 write::Condition::Absent => Condition::Absent,
                 write::Condition::Present => Condition::Present,
                 write::Condition::Equals(old) => Condition::Equals(old.clone()),

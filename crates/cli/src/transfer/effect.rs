@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hotshard_client::{Condition, Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, UnixMillis, Write};
+use hotshard_format::ids::MapVersion;
 use hotshard_format::record::Content;
 
 use crate::files::Row;
@@ -12,12 +13,12 @@ use crate::files::Row;
 const AHEAD_MILLIS: u64 = 1000;
 
 /// An old row is from before a loss, so no ledger may take it for news.
-pub fn write(row: &Row, if_absent: bool, is_old: bool) -> Write {
+pub fn write(row: &Row, if_absent: bool, old_since: Option<MapVersion>) -> Write {
     let Row { kind, ref value, expiry, .. } = *row;
-    let condition = match is_old {
-        _ if if_absent => Condition::Absent,
-        true => Condition::Unguarded,
-        false => Condition::Always,
+    let condition = match old_since {
+        Some(since) => Condition::Unguarded { since, if_absent },
+        None if if_absent => Condition::Absent,
+        None => Condition::Always,
     };
     let put = |return_old| Write::Put {
         value: value.to_vec(),
@@ -32,25 +33,26 @@ pub fn write(row: &Row, if_absent: bool, is_old: bool) -> Write {
         }
         Kind::String => put(false),
         Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
-        Kind::Hash if row.merges && !if_absent => merge(row),
+        Kind::Hash if row.merges && !if_absent => merge(row, old_since),
         Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
     }
 }
 
 /// Sets the fields in one change. The key and each field keep their expiry unless the row states it.
-fn merge(row: &Row) -> Write {
+fn merge(row: &Row, old_since: Option<MapVersion>) -> Write {
     let (given, expiry, states_expiry) = (Fields::new(&row.value), row.expiry, row.states_expiry());
     let [plain, timed]: [FieldsBuf; 2] = [false, true]
         .map(|is_timed| given.entries().filter(|it| states_expiry(it) == is_timed).collect());
     let put =
         Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
-    if timed.fields().is_empty() && expiry == Expiry::Keep {
+    if timed.fields().is_empty() && expiry == Expiry::Keep && old_since.is_none() {
         return put;
     }
     let mut steps = vec![Write::AllOrNone, put, Write::SetFields { fields: timed, replace: true }];
     if expiry != Expiry::Keep {
         steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
     }
+    steps.extend(old_since.map(Write::Unguarded));
     Write::Atomic(steps)
 }
 
@@ -101,6 +103,19 @@ mod tests {
     fn shows_in(row: &Row, value: Option<&[u8]>, expires: Option<u64>) -> bool {
         let live = |value| Content { kind: row.kind, value, expires: expires.map(UnixMillis) };
         shows(row, value.map(live), UnixMillis(10_000)..=UnixMillis(20_000))
+    }
+
+    #[test]
+    fn every_write_of_an_old_row_says_that_it_is_one() {
+        let hash = FieldsBuf::from_iter([("a", "9")]).into_bytes();
+        for (kind, value) in [(Kind::String, &b"9"[..]), (Kind::Hash, &hash)] {
+            for (merges, if_absent) in [(false, false), (true, false), (false, true)] {
+                let row = Row { merges, ..row(kind, value, Expiry::Keep) };
+                for since in [None, Some(MapVersion(7))] {
+                    assert_eq!(write(&row, if_absent, since).unguarded_since(), since);
+                }
+            }
+        }
     }
 
     #[test]

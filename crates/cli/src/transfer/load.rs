@@ -174,7 +174,11 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
                 lookout.meet_old_row()?;
             }
             let is_left_out = !args.ledger_keys && ledger_keys.leave_out(row);
-            if is_left_out { Ok(()) } else { dealer.deal(file, number, row, is_old) }
+            if is_left_out {
+                Ok(())
+            } else {
+                dealer.deal(file, number, row, is_old.then_some(lookout.since))
+            }
         });
         let flushed = lookout.look().and_then(|()| dealer.flush());
         drop(dealer);
@@ -262,8 +266,8 @@ impl LedgerKeys {
     }
 }
 
-/// Notices that keys have come to wait for a restore, as when a ledger joins a new cluster. Their stewards refuse
-/// old rows only until that has ended.
+/// Notices that keys have come to wait for a restore, as when a ledger joins a new cluster. Stewards then refuse
+/// the old rows, and this says why.
 struct Lookout<'a> {
     store: &'a Store,
     since: MapVersion,
@@ -313,10 +317,16 @@ impl Feeder {
 }
 
 impl Dealer {
-    fn deal(&mut self, file: usize, number: u64, row: &Row, is_old: bool) -> Result<()> {
+    fn deal(
+        &mut self,
+        file: usize,
+        number: u64,
+        row: &Row,
+        old_since: Option<MapVersion>,
+    ) -> Result<()> {
         let (hash, count) = (Census::hash(&row.key), self.feeders.len());
         let feeder = &mut self.feeders[(hash >> 32) as usize % count];
-        feeder.batch.push(hash, file, row, is_old);
+        feeder.batch.push(hash, file, row, old_since);
         if feeder.batch.weight() >= BATCH_BYTES {
             feeder.flush()?;
         }

@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use hotshard_client::{
     Done, Error, Expiry, Job, Kind, Outcome, Pipeline, REQUEST_LIMIT, Store, UnixMillis, Write,
 };
+use hotshard_format::ids::MapVersion;
 use hotshard_format::record::Content;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_128;
@@ -51,14 +52,14 @@ struct Head {
     merges: bool,
     gaps: Option<Gaps>,
     file: usize,
-    is_old: bool,
+    old_since: Option<MapVersion>,
 }
 
 impl Batch {
-    pub fn push(&mut self, hash: u64, file: usize, row: &Row, is_old: bool) {
+    pub fn push(&mut self, hash: u64, file: usize, row: &Row, old_since: Option<MapVersion>) {
         let bounds = row.append_to(&mut self.bytes).map(|at| at as u32);
         let &Row { kind, expiry, merges, gaps, .. } = row;
-        self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file, is_old });
+        self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file, old_since });
     }
 
     pub fn weight(&self) -> usize {
@@ -336,10 +337,10 @@ impl Flight {
 
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
         let row = self.held.row();
-        let is_old = self.held.batch.rows[self.held.index as usize].is_old;
+        let old_since = self.held.batch.rows[self.held.index as usize].old_since;
         let write = match self.reads(live) {
             true => Write::Inspect,
-            false => effect::write(&row, matches!(live, Live::Keep), is_old),
+            false => effect::write(&row, matches!(live, Live::Keep), old_since),
         };
         let job = Job::BulkWrite { key: row.key.to_vec(), write, patience: REQUEST_LIMIT };
         pipeline.submit(hash, job, REQUEST_LIMIT);

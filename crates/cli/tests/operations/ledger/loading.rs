@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use hotshard_client::{Condition, Error, Expiry, FieldsBuf, Write};
 use hotshard_cluster::Role;
 
-use super::restoring::lose_all;
+use super::restoring::{lose_all, new_cluster_after};
 use super::{ask, is_refused_as_lost, tail, with_ledger};
 use crate::support::{Local, eventually, fails, succeeds};
 
@@ -56,6 +57,41 @@ fn a_dump_fills_a_new_cluster_whose_ledger_is_new_too() {
     tail(&new, "ledger-0", 1);
     succeeds(new.command("load").arg(dir.path().join("all.dump")));
     assert_eq!(values(&new), [Some(1000), Some(1000), Some(1)]);
+}
+
+/// These are the writes that a paused load has queued.
+#[test]
+fn an_old_row_is_refused_although_the_restore_that_began_after_its_load_has_ended() {
+    let new = new_cluster_after(&["SET budget:spent 100"]);
+    let store = new.embed();
+    let version = || store.with_map(|map| map.version).unwrap();
+    let rows = |since| {
+        let (fields, expiry) = (FieldsBuf::from_iter([("total", "1000")]), Expiry::Never);
+        let [always, absent] = [false, true].map(|if_absent| Condition::Unguarded { since, if_absent });
+        let put = |condition| Write::Put { value: b"1000".into(), condition, expiry, return_old: false };
+        let merge = Write::SetFields { fields: fields.clone(), replace: true };
+        [
+            ("budget:spent", put(always.clone())),
+            ("budget:erased", put(absent)),
+            ("budget:hash", Write::PutHash { fields, condition: always, expiry }),
+            ("budget:merged", Write::Atomic(vec![Write::AllOrNone, merge, Write::Unguarded(since)])),
+        ]
+    };
+    let errors = |rows: [(&str, Write); 4]| {
+        rows.map(|(key, write)| {
+            let mut error = None;
+            eventually("the write is answered", || {
+                error = store.write(key, write.clone()).wait().err();
+                !matches!(error, Some(Error::TryAgain | Error::Unknown))
+            });
+            error
+        })
+    };
+    let queued = rows(version());
+    succeeds(&mut new.command("restore old"));
+    assert_eq!(errors(queued), [Some(Error::DataLoss); 4]);
+    assert_eq!(values(&new), [None, Some(100), None]);
+    assert_eq!(errors(rows(version())), [None; 4]);
 }
 
 /// A cluster that has lost all that `all.dump` has, and has given up its ledger, whose folder is gone.

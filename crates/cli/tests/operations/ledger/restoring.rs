@@ -65,7 +65,7 @@ fn with_dead_ledger() -> Local {
 }
 
 /// An empty cluster with no ledger. Its folder `old` is that of a ledger which saw these writes.
-fn new_cluster_after(lines: &[&str]) -> Local {
+pub fn new_cluster_after(lines: &[&str]) -> Local {
     let old = with_ledger();
     write(&old, lines);
     tail(&old, "ledger-0", lines.len());

@@ -136,8 +136,8 @@ pub fn growth(step: &Write) -> usize {
 pub fn is_blind(write: &Write) -> bool {
     matches!(
         write,
-        Write::Put { condition: Condition::Always | Condition::Unguarded, expiry, return_old: false, .. }
-        | Write::PutHash { condition: Condition::Always | Condition::Unguarded, expiry, .. } if *expiry != Expiry::Keep
+        Write::Put { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, return_old: false, .. }
+        | Write::PutHash { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, .. } if *expiry != Expiry::Keep
     )
 }
 
@@ -399,7 +399,7 @@ impl<'a> State<'a> {
                 self.expire_fields(names.fields(), (expiry, ExpiryGuard::default()), terms, tell)?
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
-            Write::ReturnAtMost(_) | Write::AllOrNone => false,
+            Write::ReturnAtMost(_) | Write::AllOrNone | Write::Unguarded(_) => false,
             Write::Remember(seen) => {
                 self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
             }
@@ -462,7 +462,8 @@ impl<'a> State<'a> {
 
     fn holds(&self, condition: &Condition) -> Result<bool, Error> {
         Ok(match condition {
-            Condition::Always | Condition::Unguarded => true,
+            Condition::Always => true,
+            Condition::Unguarded { if_absent, .. } => !if_absent || self.value.is_none(),
             Condition::Absent => self.value.is_none(),
             Condition::Present => self.value.is_some(),
             Condition::Equals(wanted) => self.string()? == Some(wanted),

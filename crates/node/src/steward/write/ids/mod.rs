@@ -34,7 +34,7 @@ use self::history::History;
 pub use self::history::Need;
 use self::ration::Ration;
 pub use self::recent::Recent;
-pub use self::restoring::under_guard;
+pub use self::restoring::{is_outrun, under_guard};
 use self::search::Search;
 use crate::context::Context;
 use crate::pace::Every;

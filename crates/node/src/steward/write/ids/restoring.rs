@@ -6,7 +6,7 @@
 
 use hotshard_format::feed::Op;
 use hotshard_format::time::Uptime;
-use hotshard_format::write::{Condition, Error, Outcome, Restoring, Write};
+use hotshard_format::write::{Error, Outcome, Restoring, Write};
 use hotshard_map::{Guard, Run};
 
 use super::{Recent, lost_until, remember_until};
@@ -46,6 +46,9 @@ pub fn under_guard<'a>(
     write: Write,
     apply: impl FnOnce(&mut State<'a>, Write) -> Result<Outcome, Error>,
 ) -> Result<Outcome, Error> {
+    if is_outrun(ctx, &write) {
+        return Err(Error::DataLoss);
+    }
     let Some(guard) = ctx.map.feed.restores.guard(key).filter(|_| !write.only_reads()) else {
         return apply(state, write);
     };
@@ -55,7 +58,7 @@ pub fn under_guard<'a>(
     let is_whole = |step: &Write| is_blind(step) || *step == Write::Delete { return_old: false };
     let mut changes = write.steps().iter().filter(|step| !step.only_reads());
     let is_allowed = match guard {
-        _ if write.steps().iter().any(is_from_before_loss) => false,
+        _ if write.unguarded_since().is_some() => false,
         Guard::Lost => state.known.is_some() || changes.next().is_some_and(is_whole),
         Guard::Foreign => changes.all(is_whole),
         Guard::Replaced => false,
@@ -65,12 +68,10 @@ pub fn under_guard<'a>(
     Ok(outcome)
 }
 
-fn is_from_before_loss(step: &Write) -> bool {
-    matches!(
-        step,
-        Write::Put { condition: Condition::Unguarded, .. }
-            | Write::PutHash { condition: Condition::Unguarded, .. }
-    )
+/// Whether it is from before a loss, and a restore may have come and gone since its sender looked.
+#[inline]
+pub fn is_outrun(ctx: &Context, write: &Write) -> bool {
+    write.unguarded_since().is_some_and(|since| since < ctx.map.feed.restores.guarded)
 }
 
 /// The list has the key's ids, and at its end perhaps the value.

@@ -170,6 +170,7 @@ impl WriteStep<'_> {
     #[inline]
     fn write_blind(&mut self) -> Result<bool, Pause> {
         let (only, tag) = (lone_blind_write(self.queue), self.id.of.tag());
+        let only = only.filter(|it| !super::ids::is_outrun(self.ctx, &it.write));
         let place = only.and_then(|it| blind::place(self.ctx, self.shard, tag, &it.key));
         let Some(place) = place else { return Ok(false) };
         self.wait_for_window()?;
