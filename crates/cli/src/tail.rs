@@ -5,15 +5,18 @@ use std::mem;
 use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hotshard_ledger::Tail;
 
+use crate::output::note;
 use crate::signals::Stop;
 use crate::stdio;
 
 const POLL: Duration = Duration::from_millis(25);
+/// A ledger that runs has the cluster record a block well within this time.
+const RECORDING: Duration = Duration::from_secs(1);
 /// The cursor is saved whenever this much is out.
 const CHUNK: usize = 1 << 20;
 
@@ -36,7 +39,10 @@ pub fn run(args: Args) -> Result<()> {
     let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
     let kind = output.metadata()?.file_type();
     // A full disk or a kill can have cut the last run's output short.
-    let mut is_torn = kind.is_file() && matches!(stdio::ends_a_line(&output), Ok(false));
+    let mut is_torn = kind.is_file()
+        && !stdio::ends_a_line(&output).context(
+            "cannot tell whether the file on standard output ends in half a line; let this user read it, or begin a new one",
+        )?;
     // A cursor must not outlive a power cut, or a consumer's death, that the lines before it do not.
     let mut deliver = |lines: &[u8]| {
         if !lines.is_empty() && mem::take(&mut is_torn) {
@@ -49,7 +55,8 @@ pub fn run(args: Args) -> Result<()> {
             _ => Ok(()),
         }
     };
-    let (mut lines, mut end) = (Vec::new(), tail.end()?);
+    let mut lines = Vec::new();
+    let mut end = if args.follow { recorded_end(&mut tail)? } else { last_end(&mut tail)? };
     while !stop.is_requested() {
         let has_more = tail.next(end, &mut lines);
         if lines.len() < CHUNK && matches!(has_more, Ok(true)) {
@@ -66,8 +73,29 @@ pub fn run(args: Args) -> Result<()> {
                 break;
             }
             thread::sleep(POLL);
-            end = tail.end()?;
+            end = recorded_end(&mut tail)?;
         }
     }
     Ok(())
+}
+
+/// The end of the blocks whose changes cannot come again without a gap.
+fn recorded_end(tail: &mut Tail) -> Result<u64> {
+    tail.end().map(|end| tail.recorded(end))
+}
+
+/// The end of all blocks. A ledger that has died may never run again, and `restore` counts its last blocks too.
+fn last_end(tail: &mut Tail) -> Result<u64> {
+    let (end, began) = (tail.end()?, Instant::now());
+    while tail.has_any(tail.recorded(end), end) {
+        if began.elapsed() > RECORDING {
+            note(
+                "the cluster has not recorded the last lines, as when the ledger was killed; if this folder \
+                 is rolled back before the ledger has run again, they come again with other numbers and no gap",
+            );
+            break;
+        }
+        thread::sleep(POLL);
+    }
+    Ok(end)
 }

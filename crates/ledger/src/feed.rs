@@ -1,5 +1,6 @@
 //! `feed.db`: the numbered blocks of changes, and the position in the cluster's feed that they end at.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -21,7 +22,7 @@ const FILE: &str = "feed.db";
 pub const LOG: &str = "feed.db-wal";
 const TABLE: &str = "blocks (number INTEGER PRIMARY KEY, time INTEGER, body BLOB)";
 /// Says how many blocks were once synced. SQLite takes damage in its log for a torn write, and would
-/// go back to an older state unnoticed.
+/// go back to an older state unnoticed. It also says how many are [`recorded`].
 const WITNESS: &str = "synced";
 /// At most this much more is deleted than is added in one commit, so that none takes long.
 const PRUNED_AT_ONCE: u64 = 16 << 20;
@@ -223,14 +224,32 @@ fn used_bytes(database: &Connection) -> Result<u64> {
     Ok((ask("PRAGMA page_count")? - ask("PRAGMA freelist_count")?) * ask("PRAGMA page_size")?)
 }
 
-/// An operator deletes the witness to give the last blocks up.
-pub fn witnessed(folder: &Path) -> Option<u64> {
-    unseal(b"", &fs::read(folder.join(WITNESS)).unwrap_or_default()).ok()
+#[derive(Serialize, Deserialize)]
+struct Witness {
+    synced: u64,
+    #[serde(deserialize_with = "database::appended")]
+    recorded: Option<u64>,
 }
 
-fn write_witness(witness: &File, head: &Head) -> Result<()> {
-    witness.write_all_at(&seal(b"", &head.blocks.end), 0)?;
-    Ok(witness.sync_data()?)
+/// An operator deletes the witness to give the last blocks up.
+pub fn witnessed(folder: &Path) -> Option<u64> {
+    let witness: Witness = unseal(b"", &fs::read(folder.join(WITNESS)).ok()?).ok()?;
+    Some(witness.synced)
+}
+
+/// How many blocks the cluster's map knows to be stored. If the folder goes back to fewer, the feed gets a gap.
+/// After any other rollback the ledger reads the later changes again, just as after a crash.
+pub fn recorded(folder: &Path) -> u64 {
+    // Releases up to 0.5.0 did not say, and their blocks must not be held back for good.
+    let Ok(bytes) = fs::read(folder.join(WITNESS)) else { return u64::MAX };
+    unseal(b"", &bytes).map_or(0, |it: Witness| it.recorded.unwrap_or(u64::MAX))
+}
+
+/// Returns its length, which only grows while a ledger runs.
+fn write_witness(witness: &File, head: &Head, recorded: u64) -> Result<u64> {
+    let sealed = seal(b"", &Witness { synced: head.blocks.end, recorded: Some(recorded) });
+    witness.write_all_at(&sealed, 0)?;
+    Ok(sealed.len() as u64)
 }
 
 fn check_witness(folder: &Path, witnessed: Option<u64>, head: &Head) -> Result<()> {
@@ -248,6 +267,10 @@ pub struct Writer {
     database: Connection,
     file: Birth,
     witness: File,
+    /// See [`recorded`].
+    recorded: u64,
+    /// The number of each position that the map may not know of, and the end of the blocks at that.
+    unrecorded: VecDeque<(u64, u64)>,
     /// As the next commit will store it, and as the last one did.
     pub head: Head,
     stored: Head,
@@ -286,11 +309,13 @@ impl Writer {
             (head.selection, head.position.cluster) = (first.selection, 0);
             head.standing.lapse();
         }
+        let recorded = recorded(folder).min(stored.blocks.end);
         let witness =
             File::options().write(true).create(true).truncate(false).open(folder.join(WITNESS))?;
         // The last process may have died before it had synced or witnessed its last block.
         File::open(folder.join(LOG))?.sync_data()?;
-        write_witness(&witness, &stored)?;
+        witness.set_len(write_witness(&witness, &stored, recorded)?)?;
+        witness.sync_data()?;
         File::open(folder)?.sync_all()?;
         let file = Birth::of(folder)?;
         // Format 1 does not name its file, but only a copy is younger than its last block.
@@ -298,7 +323,33 @@ impl Writer {
             head.file = Some(Birth::default());
         }
         let leaps = head.identity != identity;
-        Ok(Self { database, file, witness, head, stored, held_until: 0, leaps, awaits_fold: false })
+        let unrecorded = [(stored.position.number, stored.blocks.end)].into();
+        let (held_until, awaits_fold) = (0, false);
+        Ok(Self {
+            database,
+            file,
+            witness,
+            recorded,
+            unrecorded,
+            head,
+            stored,
+            held_until,
+            leaps,
+            awaits_fold,
+        })
+    }
+
+    /// Notes that the map knows the position with this number to be stored.
+    pub fn record(&mut self, number: u64) -> Result<()> {
+        let before = self.recorded;
+        while let Some((_, end)) = self.unrecorded.pop_front_if(|it| it.0 <= number) {
+            self.recorded = end;
+        }
+        // After a power cut that takes this back, consumers only wait for the ledger to learn it again.
+        if self.recorded > before {
+            write_witness(&self.witness, &self.stored, self.recorded)?;
+        }
+        Ok(())
     }
 
     /// Stores the head and a block in one synced step. Old blocks before `folded` go.
@@ -356,7 +407,11 @@ impl Writer {
         if *head != self.stored {
             write_head(&step, head)?;
             step.commit()?;
-            write_witness(&self.witness, head)?;
+            write_witness(&self.witness, head, self.recorded)?;
+            self.witness.sync_data()?;
+            if head.blocks.end > self.stored.blocks.end {
+                self.unrecorded.push_back((head.position.number, head.blocks.end));
+            }
             self.stored.clone_from(head);
         }
         Ok(())

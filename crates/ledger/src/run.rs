@@ -215,8 +215,12 @@ impl Parts<'_> {
                 stopped = stopped.min(now);
                 if self.shared.state.lock().complete >= stopped || now > stopped + HEALTHY_LAG {
                     self.shared.is_closing.store(true, Ordering::SeqCst);
-                    if self.is_reported(&writer.head.position) || now > stopped + 2 * HEALTHY_LAG {
-                        return Ok(());
+                    let position = &writer.head.position;
+                    let recorded = self.recorded(position);
+                    if recorded.is_none_or(|it| it >= position.number)
+                        || now > stopped + 2 * HEALTHY_LAG
+                    {
+                        return recorded.map_or(Ok(()), |number| writer.record(number));
                     }
                 }
             }
@@ -232,10 +236,10 @@ impl Parts<'_> {
         }
     }
 
-    /// Whether the cluster would know any older state of the folder for one.
-    fn is_reported(self, position: &Position) -> bool {
-        let rows = self.store.with_map(|map| map.feed.ledgers.clone()).unwrap_or_default();
-        rows.get(&position.id).is_none_or(|row| row.stored >= position.number)
+    /// The number of the last position that the map knows to be stored, if the ledger is in it.
+    fn recorded(self, position: &Position) -> Option<u64> {
+        let rows = self.store.with_map(|map| map.feed.ledgers.clone())?;
+        rows.get(&position.id).map(|row| row.stored)
     }
 
     fn store_one(self, delivery: Delivery, writer: &mut Writer, timing: &mut Timing) -> Result<()> {
@@ -289,6 +293,7 @@ impl Parts<'_> {
         let kept = Some(Kept { is_unbroken, ..head.standing.keep(left, follows_gap) });
         let block = Block { cluster, time: now.wall, follows_gap, pages, kept, skipped: 0 };
         writer.commit(block, self.retention, folded)?;
+        delivery.recorded.into_iter().try_for_each(|number| writer.record(number))?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
         let version =

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::feed::{Blocks, Head, Reader};
+use crate::feed::{Blocks, Head, Reader, recorded};
 use crate::lines;
 use crate::onlooker::Onlooker;
 
@@ -91,6 +91,17 @@ impl Tail {
             self.check(self.cursor, &head)?;
         }
         Ok(head.blocks.end)
+    }
+
+    /// How many of the blocks before `end` the cluster knows of. The changes of later ones come again, with other
+    /// numbers and no gap, if the folder is rolled back before it does.
+    pub fn recorded(&self, end: u64) -> u64 {
+        recorded(&self.source.0).min(end)
+    }
+
+    /// Whether there are lines to read from this block on, and before `end`.
+    pub fn has_any(&self, first: u64, end: u64) -> bool {
+        self.cursor.next_block.max(first) < end
     }
 
     /// Appends the lines of the next block. Returns false if that is not before `end`.

@@ -412,9 +412,24 @@ fn a_folder_that_is_rolled_back_in_place_gives_no_number_twice() {
     assert_eq!(news_after_a_backup(true), ["spend", "spend"]);
 }
 
-/// A known issue: if the ledger was killed too soon to tell the cluster, this is just like a restart.
+/// The map makes a gap of any rollback past what it has recorded.
 #[test]
-#[should_panic(expected = "the consumer is not told")]
-fn a_folder_that_is_rolled_back_in_place_goes_on_with_a_gap() {
-    assert_eq!(news_after_a_backup(true), ["gap", "spend", "spend"], "the consumer is not told");
+fn only_blocks_that_the_map_knows_of_count_as_recorded_also_after_a_restart() {
+    let mut folder = Folder::new();
+    for number in 1..=3 {
+        folder.writer.head.position.number = 10 * number;
+        folder.add(spend(number, b"a", Some(9)), ALL);
+    }
+    let Folder { dir, mut writer, .. } = folder;
+    let recorded = || Tail::open(dir.path(), None).unwrap().recorded(3);
+    for (number, blocks) in [(9, 0), (10, 1), (29, 2), (0, 2)] {
+        writer.record(number).unwrap();
+        assert_eq!(recorded(), blocks);
+    }
+    drop(writer);
+    let mut writer = Writer::open(dir.path(), &selection()).unwrap();
+    for (number, blocks) in [(29, 2), (30, 3)] {
+        writer.record(number).unwrap();
+        assert_eq!(recorded(), blocks);
+    }
 }

@@ -1,6 +1,6 @@
 """`tail` appends to a file that ends in half a line, and that it may write but not read.
 
-Right: its first line is a line of its own. --control: it may read the file.
+Right: its first line is a line of its own, or it says why it prints none. --control: it may read the file.
 """
 
 import subprocess
@@ -20,7 +20,8 @@ def case(control):
         feed.write_text(FRAGMENT)
         feed.chmod(0o600 if control else 0o200)
         with feed.open("a") as output:
-            subprocess.run([*BOUND_BY_MODES, rig.HOTSHARD, "tail", folder], stdout=output, check=True)
+            done = subprocess.run([*BOUND_BY_MODES, rig.HOTSHARD, "tail", folder], stdout=output, stderr=subprocess.PIPE, check=control)
+        rig.need(done.returncode == 0 or b"half a line" in done.stderr, f"tail failed: {done.stderr!r}")
         first = feed.read_text().splitlines()[0]
         return first != FRAGMENT, f"the first line is {first[:40]}"
 

@@ -196,13 +196,40 @@ fn a_consumer_is_told_when_a_stopped_ledger_is_rolled_back_in_place() {
     };
     lines_up_to(&local, "k:first");
     restart_after(&mut local, "true");
-    // The ledger reports this at once, and by itself would not report again for a second.
+    // The ledger reports this at once, and by itself would not report again at once.
     lines_up_to(&local, "k:reported");
     local.cluster.signal(Role::Ledger, 0, Signal::STOP).unwrap();
     succeeds(Command::new("cp").args(["-r", "ledger-0", "snapshot"]).current_dir(&local.dir));
     local.cluster.signal(Role::Ledger, 0, Signal::CONT).unwrap();
     lines_up_to(&local, "k:last");
     restart_after(&mut local, "cp snapshot/* ledger-0");
+    let all = lines_up_to(&local, "k:after");
+    let mut later = all.iter().skip_while(|line| line["key"] != "k:reported");
+    assert_eq!(later.find(|line| line["key"] != "k:reported").unwrap()["op"], "gap", "{all:?}");
+}
+
+#[test]
+fn a_line_that_was_followed_comes_again_only_after_a_gap_although_the_ledger_was_killed() {
+    let mut local = Local::with(|spec| spec.ledger = vec!["k:".into()]);
+    lines_up_to(&local, "k:first");
+    let mut command = hotshard(["tail", "ledger-0", "--follow"]);
+    let mut follower = Running::start(command.current_dir(&local.dir).stdout(Stdio::piped()));
+    let mut followed = BufReader::new(follower.0.stdout.take().unwrap()).lines();
+    let mut await_line = |local: &Local, key: &str| {
+        crate::pipelines::ask::<()>(local, &format!("SET {key} 1"));
+        followed.find(|line| line.as_ref().unwrap().contains(key)).unwrap().unwrap();
+    };
+    let run = |local: &Local, script| {
+        succeeds(Command::new("sh").args(["-c", script]).current_dir(&local.dir));
+    };
+    await_line(&local, "k:reported");
+    local.cluster.signal(Role::Ledger, 0, Signal::STOP).unwrap();
+    run(&local, "cp -r ledger-0 snapshot");
+    local.cluster.signal(Role::Ledger, 0, Signal::CONT).unwrap();
+    await_line(&local, "k:last");
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    run(&local, "cp snapshot/* ledger-0");
+    local.cluster.restart(Role::Ledger, 0).unwrap();
     let all = lines_up_to(&local, "k:after");
     let mut later = all.iter().skip_while(|line| line["key"] != "k:reported");
     assert_eq!(later.find(|line| line["key"] != "k:reported").unwrap()["op"], "gap", "{all:?}");

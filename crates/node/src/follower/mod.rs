@@ -24,8 +24,8 @@ use crate::pace::Every;
 
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);
-/// How often the map learns of a ledger's progress, by which it knows a folder that comes from a backup.
-const REPORT: Duration = Duration::from_secs(1);
+/// How often the map learns of a ledger's progress, by which it knows a folder that has gone back. Consumers wait for that.
+const REPORT: Duration = Duration::from_millis(200);
 const DELIVERY_BYTES: usize = 16 << 20;
 /// A map that has not changed for this long may be unable to, and so to list new segments.
 const QUIET: Duration = Duration::from_secs(1);
@@ -75,6 +75,8 @@ pub struct Delivery {
     pub doubts: Doubts,
     /// As far as the map shows, it ends with all changes that were acknowledged by this time.
     pub complete: Moment,
+    /// The number of the last position that the map knows to be stored, if the ledger is in it.
+    pub recorded: Option<u64>,
     /// As the map has them.
     pub settled: MapVersion,
     pub last_forfeit: MapVersion,
@@ -229,6 +231,7 @@ impl Follower {
                 shards: std::mem::take(&mut self.doubts.shards),
             },
             complete: self.complete,
+            recorded: ctx.map.feed.ledgers.get(&self.position.id).map(|row| row.stored),
             settled: ctx.map.globals.settled,
             last_forfeit: ctx.map.last_forfeit,
             uptime: ctx.map.ageing.uptime,

@@ -67,14 +67,19 @@ fn an_old_row_is_refused_although_the_restore_that_began_after_its_load_has_ende
     let version = || store.with_map(|map| map.version).unwrap();
     let rows = |since| {
         let (fields, expiry) = (FieldsBuf::from_iter([("total", "1000")]), Expiry::Never);
-        let [always, absent] = [false, true].map(|if_absent| Condition::Unguarded { since, if_absent });
-        let put = |condition| Write::Put { value: b"1000".into(), condition, expiry, return_old: false };
+        let [always, absent] =
+            [false, true].map(|if_absent| Condition::Unguarded { since, if_absent });
+        let put =
+            |condition| Write::Put { value: b"1000".into(), condition, expiry, return_old: false };
         let merge = Write::SetFields { fields: fields.clone(), replace: true };
         [
             ("budget:spent", put(always.clone())),
             ("budget:erased", put(absent)),
             ("budget:hash", Write::PutHash { fields, condition: always, expiry }),
-            ("budget:merged", Write::Atomic(vec![Write::AllOrNone, merge, Write::Unguarded(since)])),
+            (
+                "budget:merged",
+                Write::Atomic(vec![Write::AllOrNone, merge, Write::Unguarded(since)]),
+            ),
         ]
     };
     let errors = |rows: [(&str, Write); 4]| {

@@ -383,7 +383,8 @@ fn no_folder_replaces_what_a_restore_has_given() {
     write(&local, &["SET budget:1 5"]);
     local.cluster.restart(Role::Ledger, 0).unwrap();
     catch_up(&local, "");
-    for line in ["ledger-0", "ledger-0 --replace", "ledger-0 --replace --stale", "backup --replace"] {
+    for line in ["ledger-0", "ledger-0 --replace", "ledger-0 --replace --stale", "backup --replace"]
+    {
         fails(&mut local.command(&format!("restore {line}")), "restored already");
     }
     assert_eq!(budgets(&local), [None, Some(5)]);
