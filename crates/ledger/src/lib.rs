@@ -12,6 +12,7 @@ mod onlooker;
 mod run;
 mod saved;
 mod scan;
+mod sorter;
 mod standing;
 mod tail;
 #[cfg(test)]

@@ -350,10 +350,12 @@ impl Parts<'_> {
                 state.scans = values.head.scans;
                 state.unmet_need()
             };
-            let shards = self.store.status().shards;
-            if scan.as_ref().map(|scan| scan.need) != need && shards > 0 {
+            if scan.as_ref().map(|scan| scan.need) != need
+                && let shards @ 1.. = self.store.status().shards
+            {
                 // No block from before the gap may be folded over what the scan finds.
-                (scan, next_fold) = (need.map(|need| Scan::new(need, shards)), Instant::now());
+                scan = need.map(|need| Scan::new(need, shards, &values.folder)).transpose()?;
+                next_fold = Instant::now();
             }
             if Instant::now() >= next_fold {
                 values.fold(feed)?;

@@ -2,21 +2,23 @@
 //! once the keys are restored or given up, to learn which of them are left.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hotshard_client::{Entry, Page, REQUEST_LIMIT, Store};
+use hotshard_client::{Entry, Page, Pending, REQUEST_LIMIT, Store};
 use hotshard_format::time::plus_drift;
 
 use crate::Selection;
-use crate::values::{Present, Row, Stamp, Values};
+use crate::sorter::{Found, Sorted, Sorter, take_room};
+use crate::values::{Present, Row, Stamp, Value, Values};
 
 const PAGES_AT_ONCE: usize = 16;
 const PAGE_KEYS: u32 = 1000;
-/// What has been found is stored when it takes this much.
-const FOUND_BYTES: usize = 16 << 20;
-const AFTER_REFUSAL: Duration = Duration::from_millis(200);
+/// So much of what was found is stored in one step, and the feed is folded between those.
+const STEP_BYTES: usize = 16 << 20;
+const AFTER_REFUSAL: Duration = Duration::from_millis(20);
 
 /// What calls for a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,35 +32,33 @@ pub struct Need {
 }
 
 /// The pages of a scan that are yet to be read.
-pub struct Pages(VecDeque<u64>);
+pub struct Pages {
+    cursors: VecDeque<u64>,
+    asked: VecDeque<(u64, Pending<Page>)>,
+}
 
 impl Pages {
     pub fn new(shards: u32) -> Self {
-        Self((0..shards).map(Page::cursor_of_shard).collect())
+        Self { cursors: (0..shards).map(Page::cursor_of_shard).collect(), asked: VecDeque::new() }
     }
 
     pub fn are_read(&self) -> bool {
-        self.0.is_empty()
+        self.cursors.is_empty() && self.asked.is_empty()
     }
 
-    /// Reads a few, and says whether none was refused.
-    pub fn read(
-        &mut self,
-        store: &Store,
-        selection: &Selection,
-        mut found: impl FnMut(Entry),
-    ) -> bool {
-        let (cursors, mut all_came) = (self.0.drain(..self.0.len().min(PAGES_AT_ONCE)), true);
-        for (cursor, page) in Vec::from_iter(cursors.map(|it| (it, store.scan(it, PAGE_KEYS)))) {
-            let Ok(Page { entries, cursor }) = page.wait() else {
-                self.0.push_back(cursor);
-                all_came = false;
-                continue;
-            };
-            self.0.extend((cursor != 0).then_some(cursor));
-            entries.into_iter().filter(|entry| selection.has(&entry.key)).for_each(&mut found);
-        }
-        all_came
+    /// The selected keys of the next page. If that is refused, it waits a moment, and will ask again.
+    pub fn read(&mut self, store: &Store, selection: &Selection) -> Option<Vec<Entry>> {
+        let more = self.cursors.len().min(PAGES_AT_ONCE - self.asked.len());
+        self.asked.extend(self.cursors.drain(..more).map(|it| (it, store.scan(it, PAGE_KEYS))));
+        let (cursor, page) = self.asked.pop_front()?;
+        let Ok(Page { mut entries, cursor }) = page.wait() else {
+            self.cursors.push_back(cursor);
+            thread::sleep(AFTER_REFUSAL);
+            return None;
+        };
+        self.cursors.extend((cursor != 0).then_some(cursor));
+        entries.retain(|entry| selection.has(&entry.key));
+        Some(entries)
     }
 }
 
@@ -67,19 +67,21 @@ pub struct Scan {
     /// A write that no steward noted may still be under way until then.
     begins: Instant,
     pages: Pages,
-    found: Vec<Entry>,
-    bytes: usize,
+    sorter: Sorter,
+    /// What is left to store, once all pages are read.
+    sorted: Option<Sorted>,
 }
 
 impl Scan {
     /// Every steward must know of the ledger by now.
-    pub fn new(need: Need, shards: u32) -> Self {
+    pub fn new(need: Need, shards: u32, folder: &Path) -> Result<Self> {
         tracing::info!("scanning the cluster for the present values");
         let begins = Instant::now() + plus_drift(REQUEST_LIMIT);
-        Self { need, begins, pages: Pages::new(shards), found: Vec::new(), bytes: 0 }
+        let (pages, sorter) = (Pages::new(shards), Sorter::new(folder)?);
+        Ok(Self { need, begins, pages, sorter, sorted: None })
     }
 
-    /// Reads a few pages, and says whether all are read.
+    /// Reads a page or stores some of the keys, and says whether all are stored.
     pub fn step(
         &mut self,
         store: &Store,
@@ -90,22 +92,19 @@ impl Scan {
             thread::sleep(AFTER_REFUSAL);
             return Ok(false);
         }
-        let keep = |entry: Entry| {
-            self.bytes += size_of::<Entry>() + entry.key.len() + entry.value.len();
-            self.found.push(entry);
-        };
-        if !self.pages.read(store, selection, keep) {
-            self.begins = Instant::now() + AFTER_REFUSAL;
+        if !self.pages.are_read() {
+            for Entry { key, kind, value, expires } in
+                self.pages.read(store, selection).unwrap_or_default()
+            {
+                self.sorter.add(Found { key, value: Value { kind, bytes: value, expires } })?;
+            }
+            return Ok(false);
         }
-        if self.bytes >= FOUND_BYTES || self.pages.are_read() {
-            self.bytes = 0;
-            values.merge(
-                std::mem::take(&mut self.found),
-                self.need.since,
-                (self.need.from, store.wall()),
-            )?;
+        let found = take_room(self.sorted.get_or_insert_with(|| self.sorter.take()), STEP_BYTES)?;
+        if found.is_empty() {
+            return Ok(true);
         }
-        Ok(self.pages.are_read())
+        values.merge(found, self.need.since, (self.need.from, store.wall())).map(|()| false)
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use hotshard_client::{Content, Entry, Kind, Outcome, UnixMillis, Write, WriteId};
+use hotshard_client::{Content, Kind, Outcome, UnixMillis, Write, WriteId};
 use hotshard_control::{Era, Status};
 use hotshard_format::feed::{Notes, Page};
 use hotshard_format::ids::MapVersion;
@@ -18,7 +18,8 @@ use tempfile::TempDir;
 
 use crate::feed::{Block, Reader, Writer};
 use crate::scan::Need;
-use crate::values::{Stamp, Values};
+use crate::sorter::Found;
+use crate::values::{Stamp, Value, Values};
 use crate::{Ids, Last, Present, Retention, Saved, Selection, Tail};
 
 const CLUSTER: u64 = 7;
@@ -51,6 +52,13 @@ fn spend(second: u64, key: &[u8], left: Option<i64>) -> Block {
     let (time, groups) = (UnixMillis(1000 * second), notes.into_group(key, left, usize::MAX));
     let pages = vec![Page { version: MapVersion(second), time, groups }];
     Block { cluster: CLUSTER, time, follows_gap: false, pages, ..Block::default() }
+}
+
+fn found(key: &[u8]) -> Found {
+    Found {
+        key: key.into(),
+        value: Value { kind: Kind::String, bytes: b"2".into(), expires: None },
+    }
 }
 
 struct Folder {
@@ -235,12 +243,8 @@ fn a_scan_yields_to_the_feed_and_deletes_no_key_that_may_have_been_lost() {
         folder.add(spend(second, key.as_bytes(), Some(1)), ALL);
     }
     folder.fold();
-    let found = ["changed", "fed", "new"].map(|key| Entry {
-        key: key.into(),
-        kind: Kind::String,
-        value: b"2".into(),
-        expires: None,
-    });
+    // A scan can meet a key twice.
+    let found = ["changed", "fed", "new", "new"].map(|key| found(key.as_bytes()));
     let need = Need { since: stamp(30), from: stamp(30), is_restored: false };
     folder.values.merge(found.into(), need.since, (need.from, UnixMillis(0))).unwrap();
     need.meet(present(CLUSTER, 10), &selection(), &mut folder.values).unwrap();

@@ -6,22 +6,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use hotshard_client::{Entry, Kind, UnixMillis};
+use hotshard_client::{Kind, UnixMillis};
 use hotshard_control::{Era, Status};
 use hotshard_format::feed::{Group, Held};
 use hotshard_format::ids::MapVersion;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
 use crate::feed::{self, Blocks, Retention};
+use crate::sorter::Found;
 
 const FILE: &str = "values.db";
 const LOG: &str = "values.db-wal";
 /// The index of the log, which also has the readers' locks.
 const INDEX: &str = "values.db-shm";
 const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
+const SEEK: &str = "SELECT key, body FROM rows WHERE key >= ? ORDER BY key LIMIT 1";
 /// About the most memory that one fold takes.
 const FOLD_BYTES: usize = 256 << 20;
 /// No more is added to the log once a reader holds this much of it.
@@ -112,9 +114,39 @@ pub struct Head {
 pub struct Values {
     database: Connection,
     pub head: Head,
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// The inode of the [`INDEX`] that it uses.
     index: Option<u64>,
+}
+
+/// A range of keys that have no rows, which spares new keys a search each while they come in order.
+#[derive(Default)]
+struct Vacancy {
+    after: Option<Vec<u8>>,
+    /// `None` if no row follows.
+    before: Option<Vec<u8>>,
+}
+
+impl Vacancy {
+    /// The body of the key's row, which the caller may then change.
+    fn find(&mut self, key: &[u8], seek: &mut Statement<'_>) -> Result<Option<Vec<u8>>> {
+        if let Some(after) = self.after.as_mut().filter(|after| ***after < *key)
+            && self.before.as_deref().is_none_or(|before| key < before)
+        {
+            key.clone_into(after);
+            return Ok(None);
+        }
+        let mut rows = seek.query([key])?;
+        let row = rows.next()?;
+        if let Some(row) = row
+            && row.get_ref(0)?.as_blob()? == key
+        {
+            self.after = None;
+            return Ok(Some(row.get(1)?));
+        }
+        (self.after, self.before) = (Some(key.into()), row.map(|row| row.get(0)).transpose()?);
+        Ok(None)
+    }
 }
 
 fn index_of(folder: &Path) -> Option<u64> {
@@ -231,13 +263,11 @@ impl Values {
     /// Takes in what a scan has found. The feed has the last word on a key that it has named `since` its gap.
     pub fn merge(
         &mut self,
-        found: Vec<Entry>,
+        found: Vec<Found>,
         since: Stamp,
         (stamp, time): (Stamp, UnixMillis),
     ) -> Result<()> {
-        let found = found.into_iter().map(|Entry { key, kind, value, expires }| {
-            (key, Value { kind, bytes: value, expires })
-        });
+        let found = found.into_iter().map(|Found { key, value }| (key, value));
         self.edit(found, |old, value| match old.filter(|old| old.stamp.has_reached(since)) {
             Some(old) if old.stamp.has_reached(stamp) => Some(old),
             Some(old) => Some(Row { stamp, ..old }),
@@ -273,11 +303,12 @@ impl Values {
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let edit = || -> Result<()> {
             let step = self.database.unchecked_transaction()?;
-            let mut select = self.database.prepare_cached("SELECT body FROM rows WHERE key = ?")?;
+            let mut seek = self.database.prepare_cached(SEEK)?;
+            let mut vacant = Vacancy::default();
             let mut replace = self.database.prepare_cached("REPLACE INTO rows VALUES (?, ?)")?;
             let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
             for (key, given) in keys {
-                let old: Option<Vec<u8>> = select.query_row([&key], |row| row.get(0)).optional()?;
+                let old = vacant.find(&key, &mut seek)?;
                 let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
                 let new = change(row, given).map(|it| seal(&key, &it));
                 let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));

@@ -18,10 +18,6 @@ fn ids_of(folder: &Path, wanted: &[u8]) -> (usize, bool) {
     found.unwrap()
 }
 
-fn found(key: &[u8]) -> Vec<Entry> {
-    vec![Entry { key: key.into(), kind: Kind::String, value: b"2".into(), expires: None }]
-}
-
 #[test]
 fn ids_are_kept_for_their_own_span_whatever_the_retention_and_the_wall_clock() {
     let mut folder = Folder { span: Duration::from_secs(600), ..Folder::new() };
@@ -44,7 +40,7 @@ fn a_value_that_has_come_through_a_gap_lacks_ids_until_those_are_forgotten() {
     }
     folder.add(Block { follows_gap: true, ..spend(6, b"a", Some(5)) }, ALL);
     folder.fold();
-    folder.values.merge(found(b"b"), stamp(6), (stamp(6), UnixMillis(0))).unwrap();
+    folder.values.merge(vec![found(b"b")], stamp(6), (stamp(6), UnixMillis(0))).unwrap();
     let path = folder.dir.path().to_owned();
     assert_eq!([b"a", b"b", b"c"].map(|key| ids_of(&path, key).1), [true, true, false]);
     folder.add(spend(100, b"a", Some(4)), ALL);
@@ -79,7 +75,7 @@ fn a_delete_outlasts_the_retention_while_a_scan_may_have_found_its_key() {
     folder.values.edit([(b"a".to_vec(), deleted)], |_, row| Some(row)).unwrap();
     let (none, now) = (Retention { age: Duration::ZERO, bytes: 0 }, UnixMillis(9));
     folder.values.purge(none, now, Some(stamp(6))).unwrap();
-    folder.values.merge(found(b"a"), stamp(6), (stamp(6), now)).unwrap();
+    folder.values.merge(vec![found(b"a")], stamp(6), (stamp(6), now)).unwrap();
     assert_eq!(saved(folder.dir.path(), present(8, 0)).unwrap(), expected([("a", Some(""), 0)]));
     folder.values.purge(none, now, None).unwrap();
     assert!(folder.values.is_empty());
@@ -106,7 +102,7 @@ fn a_folder_is_stale_from_a_long_gap_until_its_scan_has_ended() {
     folder.fold();
     let path = folder.dir.path().to_owned();
     let readiness = || Readiness::of(&path, &Map::default(), MapVersion(0)).unwrap();
-    folder.values.merge(found(b"a"), stamp(6), (stamp(6), UnixMillis(0))).unwrap();
+    folder.values.merge(vec![found(b"a")], stamp(6), (stamp(6), UnixMillis(0))).unwrap();
     assert_eq!(readiness(), Readiness::Stale);
     let need = Need { since: stamp(6), from: stamp(6), is_restored: false };
     need.meet(present(CLUSTER, 0), &selection(), &mut folder.values).unwrap();

@@ -323,7 +323,7 @@ impl State {
         let (applied, number, new) = match write {
             Write::Put { value, condition, .. } => {
                 let holds = match condition {
-                    Condition::Always | Condition::Unguarded => true,
+                    Condition::Always | Condition::Unguarded { .. } => true,
                     Condition::Absent => old.is_none(),
                     Condition::Present => old.is_some(),
                     Condition::Equals(expected) => old == Some(expected),

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hotshard_client::{Kind, REQUEST_LIMIT, Store, UnixMillis};
+use hotshard_client::{Entry, Kind, REQUEST_LIMIT, Store, UnixMillis};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Last, Pages, Present, Readiness, Saved};
 use hotshard_map::{Guard, Map};
@@ -211,17 +211,15 @@ impl Checks<'_> {
         let (mut pages, mut live) = (Pages::new(self.store.status().shards), FxHashMap::default());
         let mut advanced = Instant::now();
         while !pages.are_read() {
-            if pages.read(self.store, &saved.selection, |it| {
-                _ = live.insert(it.key, digest(it.kind, &it.value, it.expires))
-            }) {
+            if let Some(entries) = pages.read(self.store, &saved.selection) {
+                let digested = |it: Entry| (it.key, digest(it.kind, &it.value, it.expires));
+                live.extend(entries.into_iter().map(digested));
                 advanced = Instant::now();
-            } else {
-                ensure!(
-                    advanced.elapsed() < PATIENCE,
-                    "the cluster cannot be scanned; see `hotshard status`"
-                );
-                thread::sleep(LOOK);
             }
+            ensure!(
+                advanced.elapsed() < PATIENCE,
+                "the cluster cannot be scanned; see `hotshard status`"
+            );
         }
         Ok(live)
     }
