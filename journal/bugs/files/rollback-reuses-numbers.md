@@ -28,3 +28,17 @@ The folder and the cluster are then just as after a kill at the time of the snap
 ## The cost
 
 A stop takes one more change of the map, or up to 1 s more if the coordinators are away.
+
+## `tail` waits for the map (2027-01-10)
+
+The ledger now notes in `synced` how many blocks the map has recorded, and reports every 200 ms in place of every second. Any rollback past a recorded block gives a gap.
+
+| Option | Verdict |
+|---|---|
+| A gap after every kill | It breaks the promise that restarts cause none, and each gap costs a scan. |
+| Know a rollback by the files' times of change | A snapshot of the disk keeps those, and a `chown` changes them. |
+| Print only recorded blocks | After a power cut, billing would lack spends that `restore` charges. The `ledger` fault scenario compares the two before the ledger is back. |
+| The same, but a `tail` without `--follow` waits for a second and then prints the rest with a warning | Chosen. A follower gets them when the ledger runs again. |
+
+A follower's lines come up to 200 ms and one change of the map later, and a busy ledger makes five such changes a second.
+`a_line_that_was_followed_comes_again_only_after_a_gap_although_the_ledger_was_killed` in `crates/cli/tests/operations/feed.rs` takes the place of the expected failure.

@@ -40,12 +40,12 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [wait-for-a-restore-has-no-alert](wait-for-a-restore-has-no-alert.md) | 2027-01-10 | No metric showed that spends got `DATALOSS` for want of a restore. |
 | [dropped-ledger-gets-no-warning](dropped-ledger-gets-no-warning.md) | 2027-01-10 | `status` stopped warning of a ledger once its changes were dropped. |
 | [restore-lacks-ids-of-deleted-keys](restore-lacks-ids-of-deleted-keys.md) | 2027-01-10 | After `restore`, a spend on a key that was deleted in a gap was charged again. |
-| [replace-stores-nothing](replace-stores-nothing.md) | 2027-01-10 | `restore --replace` with the better ledger stored nothing (partly open). |
+| [replace-stores-nothing](replace-stores-nothing.md) | 2027-01-10 | `restore --replace` with the better ledger stored nothing. |
 | [delete-is-forgotten-during-a-scan](delete-is-forgotten-during-a-scan.md) | 2027-01-10 | A key that was deleted during a ledger's scan came back at a restore. |
 | [ledger-joins-during-a-load](ledger-joins-during-a-load.md) | 2027-01-10 | A ledger that joined during the load of an old dump lost its values. |
 | [ledger-alert-clears-by-itself](ledger-alert-clears-by-itself.md) | 2027-01-10 | The alert for a ledger that was down cleared after an hour. |
 | [replace-leaves-other-values](replace-leaves-other-values.md) | 2027-01-10 | `restore --replace` succeeded and left other values. |
-| [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short (open for a file that it cannot read). |
+| [tail-glues-a-torn-line](tail-glues-a-torn-line.md) | 2027-01-10 | `tail` glued a spend to a line that a full disk had cut short. |
 | [hash-spends-fill-the-feed](hash-spends-fill-the-feed.md) | 2027-01-10 | The manual's size of a spend in the feed was wrong for hashes. |
 | [replace-leaves-a-key-deleted](replace-leaves-a-key-deleted.md) | 2027-01-10 | `restore --replace --stale` succeeded without a key that another's restore had deleted. |
 | [failure-after-a-move-gives-a-gap](failure-after-a-move-gives-a-gap.md) | 2027-01-10 | A node that failed just after a move gave every ledger a gap. |

@@ -26,7 +26,7 @@ The check for other values covers the kind and the expiry time.
 
 `a_ledger_that_joins_during_the_load_of_an_old_dump_keeps_its_values` and `a_new_cluster_that_has_another_expiry_time_has_another_value` in `crates/cli/tests/operations/ledger/restoring.rs`.
 
-## Still open
+## A paused load
 
 A further test paused the load until the ledger had joined and been restored. The rows that it had queued were then stored, since no key was guarded any more: 56 to 86 of 3,000, in 4 of 4 runs.
 The case `paused_load_passes_a_restore` shows it. With `--if-absent`, erased keys come back in the same way: 61 to 83 of 3,000, in 6 of 6 runs.
@@ -34,6 +34,10 @@ The case `paused_load_passes_a_restore` shows it. With `--if-absent`, erased key
 9bc5900d has each old row name the map's version at the start of the load, and a steward refuses it if any key has come to wait for a restore since.
 The case then held in 6 of 6 runs, against 1 of 6 before, and so did its form with `--if-absent`. The 84 tests of the ledger, `load` and `dump` passed.
 It was undone, since it changes the wire format and the stewards' fastest path for writes, and there was no time for the simulator, the fault scenarios or a measurement. It also misses hashes that are loaded with `--merge`, whose writes have no condition.
+
+It is back in 0.6.0. A merged hash is now a list with a step that names the same version. Other rows keep the condition, since a list would take them off the stewards' fastest path.
+We also weighed a check in the load's own process. That would see a stale map just after the pause, which is when it matters.
+`an_old_row_is_refused_although_the_restore_that_began_after_its_load_has_ended` in `crates/cli/tests/operations/ledger/loading.rs` sends each kind of write with no race, and the case is listed as fixed.
 
 ## The cost
 

@@ -27,3 +27,9 @@ The tester's script now finds all 45 spends on valid lines. It still reports the
 
 At first a file that `tail` may write but not read got a line feed at each start (99c21c7e). A second independent test showed that a strict reader rejects those empty lines, with no fault at all.
 Such a file is now left alone, so the bug is open for it. The case `tail_glues_lines_in_an_unreadable_file` shows that.
+
+## A file that cannot be read is refused (2027-01-10)
+
+`tail` now fails before its first line if its output is a file with content that it cannot read. The case is listed as fixed.
+A line of its own at each start would have been glued to the fragment just the same. The cursor could hold the file's length, but that tells nothing after the very kill that tears a line.
+The cost is that a user who appended to such a file must make it readable.

@@ -13,3 +13,4 @@ These decisions are about noticing a failure, taking over from it, and going on 
 | [rare-cases](rare-cases.md) | 2027-01-08 | The full rules for proofs, ids, expiry, stale tables and last indexes in 0.4.0. |
 | [reading-through-a-failover](reading-through-a-failover.md) | 2027-01-08 | How readers get past the watermark of a steward that has died or paused. |
 | [writes-that-outlast-a-failover](writes-that-outlast-a-failover.md) | 2027-01-08 | Where a write's time went when its steward died, under overload and on a slow disk. |
+| [restore-refuses](restore-refuses.md) | 2027-01-10 | Why `restore --replace` no longer takes another restore back. |

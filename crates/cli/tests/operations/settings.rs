@@ -63,6 +63,22 @@ fn the_example_configuration_is_valid() {
 }
 
 #[test]
+fn the_readmes_ledger_and_the_packaged_one_follow_every_key_that_the_readme_charges() {
+    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let [readme, packaged] = ["README.md", "packaging/config/ledger.toml"]
+        .map(|name| fs::read_to_string(top.join(name)).unwrap());
+    let up = readme.lines().find(|line| line.starts_with("hotshard up --ledger")).unwrap();
+    let words = Vec::from_iter(readme.split_whitespace());
+    let commands = ["HS.SPEND", "HS.HSPEND", "HS.INCRBY"];
+    let charges = Vec::from_iter(words.windows(2).filter(|pair| commands.contains(&pair[0])));
+    assert!(charges.len() >= commands.len());
+    for charge in charges {
+        let prefix = charge[1].split_inclusive(':').next().unwrap();
+        assert!(up.contains(prefix) && packaged.contains(&format!("{prefix:?}")), "{prefix}");
+    }
+}
+
+#[test]
 fn nothing_listens_beyond_loopback_without_a_credential() {
     let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(1).unwrap());
     let peers = format!("--coordinators 127.0.0.1:{}", ports.first());
