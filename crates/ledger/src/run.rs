@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 
 use crate::Selection;
 use crate::feed::{Block, Kept, Reader, Retention, Writer};
-use crate::rival::Rival;
 use crate::scan::{Need, Scan};
 use crate::standing::Timing;
 use crate::values::{Present, Stamp, Values};
@@ -216,8 +215,12 @@ impl Parts<'_> {
                 stopped = stopped.min(now);
                 if self.shared.state.lock().complete >= stopped || now > stopped + HEALTHY_LAG {
                     self.shared.is_closing.store(true, Ordering::SeqCst);
-                    if self.is_reported(&writer.head.position) || now > stopped + 2 * HEALTHY_LAG {
-                        return Ok(());
+                    let position = &writer.head.position;
+                    let recorded = self.recorded(position);
+                    if recorded.is_none_or(|it| it >= position.number)
+                        || now > stopped + 2 * HEALTHY_LAG
+                    {
+                        return recorded.map_or(Ok(()), |number| writer.record(number));
                     }
                 }
             }
@@ -233,10 +236,10 @@ impl Parts<'_> {
         }
     }
 
-    /// Whether the cluster would know any older state of the folder for one.
-    fn is_reported(self, position: &Position) -> bool {
-        let rows = self.store.with_map(|map| map.feed.ledgers.clone()).unwrap_or_default();
-        rows.get(&position.id).is_none_or(|row| row.stored >= position.number)
+    /// The number of the last position that the map knows to be stored, if the ledger is in it.
+    fn recorded(self, position: &Position) -> Option<u64> {
+        let rows = self.store.with_map(|map| map.feed.ledgers.clone())?;
+        rows.get(&position.id).map(|row| row.stored)
     }
 
     fn store_one(self, delivery: Delivery, writer: &mut Writer, timing: &mut Timing) -> Result<()> {
@@ -248,29 +251,9 @@ impl Parts<'_> {
         pages.iter_mut().for_each(|page| self.sift(page, (&mut changes, &mut latest)));
         pages.retain(|page| !page.groups.is_empty());
         let State { folded, scans, scanned, .. } = *self.shared.state.lock();
-        let name = writer.name();
         let (head, is_awaited) =
             (&mut writer.head, restores.guard_of_any(self.selection).is_some());
         head.standing.learn_span(delivery.ids_span);
-        let era = Stamp { cluster, version: delivery.last_forfeit };
-        let is_first_era = era.version == MapVersion(0);
-        head.rival.take_if(|it| it.era != era);
-        let (own, others): (Vec<_>, Vec<_>) = restores
-            .runs_of_any(self.selection)
-            .partition(|run| run.folder == name || head.own_runs.contains(&run.id));
-        if !own.is_empty() {
-            head.own_runs = own.iter().map(|run| run.id).collect();
-        }
-        for run in others {
-            // Before a cluster's first era, a folder has only what it has brought from another.
-            let is_whole_here = head.is_whole && head.standing.whole_since.cluster == cluster;
-            let has_no_past = is_first_era && (is_whole_here || scanned.cluster == cluster);
-            let has_come_late = head.standing.whole_since.cluster != cluster;
-            let is_sure = !head.standing.has_lapsed(scanned) && !has_no_past && !has_come_late;
-            let Rival { keys, .. } =
-                head.rival.get_or_insert(Rival { era, is_sure, scanned, keys: Vec::new() });
-            keys.extend((!keys.contains(&run.keys)).then(|| run.keys.clone()));
-        }
         let follows_gap = begins.is_some_and(|it| it != Beginning::First || head.blocks.end > 0);
         if let Some(how) = begins {
             if matches!(how, Beginning::After(_))
@@ -286,10 +269,6 @@ impl Parts<'_> {
             writer.leaps = true;
             let is_foreign = restores.guard_of_any(self.selection) >= Some(Guard::Foreign);
             head.standing.begin((how, since), scanned, is_foreign);
-        }
-        // A later gap may hide changes from before the loss.
-        if let Some(rival) = head.rival.as_mut().filter(|_| !is_first_era) {
-            rival.is_sure &= !head.standing.has_lapsed(scanned);
         }
         // A ledger that starts over has other reasons to doubt all that it had.
         let starts_over = matches!(begins, Some(Beginning::First | Beginning::Late));
@@ -314,6 +293,7 @@ impl Parts<'_> {
         let kept = Some(Kept { is_unbroken, ..head.standing.keep(left, follows_gap) });
         let block = Block { cluster, time: now.wall, follows_gap, pages, kept, skipped: 0 };
         writer.commit(block, self.retention, folded)?;
+        delivery.recorded.into_iter().try_for_each(|number| writer.record(number))?;
 
         let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
         let version =
@@ -370,10 +350,12 @@ impl Parts<'_> {
                 state.scans = values.head.scans;
                 state.unmet_need()
             };
-            let shards = self.store.status().shards;
-            if scan.as_ref().map(|scan| scan.need) != need && shards > 0 {
+            if scan.as_ref().map(|scan| scan.need) != need
+                && let shards @ 1.. = self.store.status().shards
+            {
                 // No block from before the gap may be folded over what the scan finds.
-                (scan, next_fold) = (need.map(|need| Scan::new(need, shards)), Instant::now());
+                scan = need.map(|need| Scan::new(need, shards, &values.folder)).transpose()?;
+                next_fold = Instant::now();
             }
             if Instant::now() >= next_fold {
                 values.fold(feed)?;

@@ -25,7 +25,7 @@ With `podManagementPolicy: Parallel`, the controller goes down from the highest 
 
 ## The test
 
-The case `rollback_stops_a_second_server` runs the packaged manifest on a real etcd, API server and controllers. It undoes one update during a repair and one whose image is broken, and requires that no server stops while anything has a single copy.
+The case `rollback_stops_a_second_server` runs the packaged manifest on a real etcd, API server and controllers. It undoes one update midway and one whose image is broken, and requires that no server stops while another is away or anything has a single copy.
 With `--control` it uses `RollingUpdate`, and shows the bug.
 
-The first version of the control passed three times of three, because the small pool was repaired before the controller had acted. Pods now wait 3 s for their images.
+The first versions of the control looked only at single copies, and showed the bug in one run of ten. The controller did stop a second server, but the small pool had been repaired by then.

@@ -1,6 +1,6 @@
-"""The packaged manifest runs under Kubernetes. An update is rolled back while a repair runs, and then one whose image is broken.
+"""The packaged manifest runs under Kubernetes. An update is rolled back midway, and then one whose image is broken.
 
-Right: no server stops while data has a single copy, and every key is kept.
+Right: no server stops while another is away or data has a single copy, and every key is kept.
 --control: the StatefulSet's own rolling update, which shows the bug.
 """
 
@@ -46,7 +46,7 @@ def case(control):
             kubectl("rollout", "undo", SET)
             kubelet.run_until(partial(is_back, roll()), "the rollback is stuck")
             if kubelet.unsafe:
-                return True, f"{kubelet.unsafe[0]} was stopped while data had a single copy"
+                return True, f"{kubelet.unsafe[0]} was stopped before the last one was back and repaired"
         kept = Connection(c.nodes[0]).surely((("GET", key) for key in KEYS), 120).count(VALUE)
     return kept != len(KEYS), f"{kept} of {len(KEYS)} keys were kept"
 

@@ -10,7 +10,7 @@ import rig
 
 TOKEN = "only-for-this-test"
 GRACE_SECONDS = 0.2
-# A pod waits this long for its image. Repair waits about as long for a server that is away, so a small pool stays exposed too.
+# A pod waits this long for its image, which stands for the long repair of a real pool.
 PULL_SECONDS = 3
 
 
@@ -60,7 +60,7 @@ class Kubelet:
 
     def __init__(self, c):
         self.c, self.images, self.made = c, {}, {}
-        # The pods that were stopped while that could lose data.
+        # The pods that were stopped while another server was away, or data had a single copy.
         self.unsafe = []
 
     def step(self):
@@ -80,8 +80,8 @@ class Kubelet:
                 kubectl("patch", "pod", name, "--subresource=status", "--type=merge", "-p", json.dumps({"status": status}))
 
     def stop(self, name, server):
-        running = sum(it.alive() for it in self.c.servers)
-        if server.alive() and self.c.wait(lambda status: status["memory_servers"] <= running, 60)["under_replicated"]:
+        is_another_away = not all(it.alive() for it in self.c.servers)
+        if server.alive() and (is_another_away or self.c.wait(lambda _: True, 60)["under_replicated"]):
             self.unsafe.append(name)
         server.signal(signal.SIGTERM)
         rig.sleep(GRACE_SECONDS)
