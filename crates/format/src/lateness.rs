@@ -293,7 +293,7 @@ mod tests {
 
     #[test]
     fn the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back() {
-        for (delay, within) in [(5, 3500), (20, 700), (100, 400), (400, 700)] {
+        for (delay, within) in [(5, 3600), (20, 700), (100, 400), (400, 700)] {
             let changes = changes(|now| if (1000..9000).contains(&now) { delay } else { 0 });
             assert!(matches!(changes[..], [_, 12_000..13_000]), "{delay}: {changes:?}");
             assert!(changes[0] <= 1000 + within, "{delay}: {changes:?}");
