@@ -6,10 +6,10 @@ use hotshard_format::ids::MapVersion;
 use serde::{Deserialize, Serialize};
 
 /// A pass over the victims takes one part in this many of the time that the free room lasts. A victim waits for
-/// a pass and a half on average, so about a fifth of that room is in the queue at any time.
-const PASSES: u32 = 8;
+/// a pass and a half on average, so about a quarter of that room is in the queue at any time.
+const PASSES: u32 = 6;
 /// A shorter pass would mostly wait for its last round trips, and a longer one is no smoother.
-const PASS: (Duration, Duration) = (Duration::from_millis(40), Duration::from_secs(1));
+const PASS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A pass that has to walk an index, or to give way on full links, may take one part in this many.
 const SLOW_PASSES: u32 = 4;
 

@@ -1,8 +1,6 @@
 //! Tallies the states that a run must be seen to reach, as the map and the planner show them.
 
-use std::collections::BTreeMap;
-
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
+use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_map::{
     Advice, BequestKind, Change, Delta, Map, Mark, MemberState, Recovery, SegmentState, Shard,
     Space,
@@ -101,28 +99,10 @@ impl World {
                 _ => {}
             }
         }
-        paths.push(("victims freed out of turn", is_out_of_turn(delta, &mut self.queued)));
         paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
         self.check_departures(delta);
         delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
-}
-
-/// Whether a victim is freed while one that was queued before it stays.
-fn is_out_of_turn(delta: &Delta, queued: &mut BTreeMap<SegmentId, MapVersion>) -> bool {
-    let mut newest_freed = None;
-    for change in &delta.changes {
-        match change {
-            Change::Segment(id, Some(row)) if row.state.is_victim() => {
-                queued.entry(*id).or_insert(delta.version);
-            }
-            Change::Segment(id, row) => {
-                newest_freed = newest_freed.max(queued.remove(id).filter(|_| row.is_none()));
-            }
-            _ => {}
-        }
-    }
-    queued.values().any(|version| Some(*version) < newest_freed)
 }
 
 fn is_lost(row: &Shard) -> bool {

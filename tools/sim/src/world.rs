@@ -71,11 +71,6 @@ pub struct World {
     pub raft: Raft,
     /// The map as it was before the change that is being committed.
     pub map_before: Map,
-    /// The version that queued each victim.
-    pub queued: std::collections::BTreeMap<
-        hotshard_format::ids::SegmentId,
-        hotshard_format::ids::MapVersion,
-    >,
     pub faults: Faults,
     pub workload: Workload,
     pub puts: Puts,
@@ -101,7 +96,6 @@ impl World {
             coordinators: [const { None }; COORDINATORS],
             raft: Raft::default(),
             map_before: Map::default(),
-            queued: Default::default(),
             faults: Faults::new(plan.scenes.clone()),
             workload: Workload::new(plan),
             puts: Puts::default(),

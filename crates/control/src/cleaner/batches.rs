@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use hotshard_format::ids::SegmentId;
 use hotshard_map::{Cleaning, Counters, LEAST_SPARES};
+use tracing::debug;
 
 use super::marks::{Marks, Outlook};
 use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
 use super::{Cleaner, Clearer, DENSE, STALE, loss};
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::ServerWatch;
+use crate::leader::{Reports, ServerWatch};
 use crate::pool::Supply;
 use crate::repair::{self, needs_repair};
 use crate::state::{Homes, Kind};
@@ -65,13 +66,13 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// Each holds what one pass takes. Stewards that have nothing left to do get a full one for repair.
+    /// Each holds what one or two passes take. Stewards that have nothing left to do get a full one for repair.
     fn fill(&mut self, marks: Marks, view: View) {
         let passed = (view.awake - std::mem::replace(&mut self.filled, view.awake)).as_secs_f64();
-        let pass = view.map.globals.cleaning.usual_pass().as_secs_f64().max(passed.min(1.0));
+        let pass = view.map.globals.cleaning.usual_pass().as_secs_f64();
         let stewards = view.state.holdings().count() as f64;
         let moves = stewards * REPAIR_BYTES / f64::from(view.map.settings.segment_bytes);
-        self.gain = (self.gain + marks.pace * passed).min(marks.pace * pass);
+        self.gain = (self.gain + marks.pace * passed).min(marks.pace * 2.0 * pass);
         self.moves = (self.moves + moves * passed).min((moves * pass).max(1.0));
         if view.state.victims.is_empty() {
             (self.gain, self.moves) = (self.gain.max(f64::EPSILON), (moves * pass).max(1.0));
@@ -96,10 +97,11 @@ impl Cleaner {
         &mut self,
         supply: Supply,
         view: View,
-        totals: &Counters,
+        reports: &Reports,
         servers: &ServerWatch,
         steps: &mut Vec<Step>,
     ) {
+        let totals = &reports.totals;
         let uncopied = repair::left_to_cleaning(view, servers);
         let is_waiting = repair::is_waiting(view, servers);
         let must_empty = self.clearer.waits || self.balance.is_wanted() || !uncopied.is_empty();
@@ -117,7 +119,10 @@ impl Cleaner {
         if supply.capacity == 0 || view.map.members.is_empty() {
             return;
         }
-        let needed = repair || marks.free < marks.low;
+        // Nothing is freed while a steward is gone, and puts need the room that relocations would take meanwhile.
+        let is_stopped = !view.state.victims.is_empty()
+            && view.state.holdings().any(|(steward, _)| !reports.is_fresh(steward, view.awake));
+        let needed = (repair || marks.free < marks.low) && !is_stopped;
         if !(needed
             && self.may_queue(supply, view)
             && self.due(view, totals, repair || for_tables.is_some()))
@@ -185,6 +190,16 @@ impl Cleaner {
         }
 
         let (count, gain) = (selection.len(), selection.gain);
+        debug!(
+            count,
+            gain,
+            live = selection.live,
+            informed,
+            ?marks,
+            ?supply,
+            ?backlog,
+            "planned a batch"
+        );
         // Puts wait in a shortage, so what it takes is not held against them afterwards.
         self.meter.gain -= if is_careful { 0.0 } else { for_puts };
         self.meter.moves -= selection.live - moved_for_puts;
@@ -224,7 +239,8 @@ impl Cleaner {
     fn marks(&self, supply: Supply, repair: bool, view: View, servers: &ServerWatch) -> Marks {
         let left = Supply { soon_free: supply.soon_free.saturating_sub(unopened(view)), ..supply };
         let (spare, at_risk) = (self.spare(supply, view), loss::share_at_risk(view));
-        let mut marks = Marks::new(left, &self.demand, Outlook { spare, at_risk, repair });
+        let queued = self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE));
+        let mut marks = Marks::new(left, &self.demand, Outlook { spare, at_risk, repair, queued });
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         marks.free += self.supervisor.backlog.frees - self.supervisor.backlog.unmoved;
         marks
@@ -271,7 +287,7 @@ impl Cleaner {
         } else if *gain >= 1.0 && is_idle && (repair || self.shortage.is_some()) {
             Duration::ZERO
         } else if *gain >= 1.0 || !is_idle {
-            view.map.globals.cleaning.usual_pass() / 3
+            view.map.globals.cleaning.usual_pass() / 2
         } else if !fruitless
             || self.doubts_verdict()
             || self.shortage.as_ref().is_some_and(|it| it.needs_recount)

@@ -2,21 +2,23 @@
 
 use std::time::Duration;
 
-use hotshard_map::Counters;
+use hotshard_map::{Cleaning, Counters};
 
 use crate::clock::Awake;
 use crate::pool::{REPAIR_SHARE, Supply};
 use crate::view::View;
 
 /// The headroom is to last clients this long, which is about what a failover takes to free anything again.
-const LEAD_SECONDS: f64 = 1.25;
+const LEAD_SECONDS: f64 = 1.0;
 /// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
-const LEAD_SHARES: (f64, f64) = (1.0 / 80.0, 1.0 / 7.0);
+const LEAD_SHARES: (f64, f64) = (1.0 / 100.0, 1.0 / 8.0);
 /// The least share while room is needed for repair, which keeps [a part](REPAIR_SHARE) of the pool free.
-const REPAIR_LEAD_SHARE: f64 = 1.0 / 16.0;
-/// The most of the spare room that is kept free in case a server or a rack is lost. With the rest, a victim
-/// has at least half the garbage that it would have with none kept.
-const CUSHION_SHARE: f64 = 1.0 / 2.0;
+const REPAIR_LEAD_SHARE: f64 = 1.0 / 20.0;
+/// The most of the spare room that is kept free for a failover, and for the repair after it. What is kept free makes
+/// victims denser, and a repair can also make its room as it goes.
+const CUSHION_SHARES: (f64, f64) = (1.0 / 2.0, 1.0 / 3.0);
+/// From when it is queued, a victim takes about so many passes to be free.
+const QUEUED_PASSES: f64 = 2.0;
 /// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
 /// ahead of one that has stopped.
 const MOVED_SHARE: f64 = 0.5;
@@ -54,6 +56,11 @@ impl Demand {
         }
     }
 
+    /// The room that is filled while a victim of this density waits in the queue.
+    pub fn queued(&self, cleaning: Cleaning, density: f64) -> f64 {
+        self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES
+    }
+
     /// For how many milliseconds the headroom lasts, if this share of each victim has to be moved.
     pub fn lasts(&self, supply: Supply, density: f64) -> u32 {
         let seconds = supply.headroom() as f64 * (1.0 - density) / self.rate.max(f64::EPSILON);
@@ -86,25 +93,30 @@ pub(super) struct Outlook {
     /// The share of the pool that one failure may take.
     pub at_risk: f64,
     pub repair: bool,
+    /// The room that the queue takes at any time.
+    pub queued: f64,
 }
 
 impl Marks {
     pub fn new(
         supply: Supply,
         demand: &Demand,
-        Outlook { spare, at_risk, repair }: Outlook,
+        Outlook { spare, at_risk, repair, queued }: Outlook,
     ) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
         let least = capacity * if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
         let most = capacity * LEAD_SHARES.1;
-        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than
-        // before. Repair uses that up. A failure also takes its share of the reserve, which is much of a small pool.
-        let cushion =
-            if repair { reserve.min(most) } else { (capacity * at_risk).max(reserve.min(most)) };
-        let cushion = cushion.min(spare as f64 * CUSHION_SHARE);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
+        let ahead = lead + queued.min(lead);
+        // A failure takes its share of the reserve, and stewards replace their open segments. That is much of a small pool.
+        let for_failover =
+            (reserve + demand.rate * LEAD_SECONDS).min(most).min(spare as f64 * CUSHION_SHARES.0);
+        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than
+        // before. Repair uses that up.
+        let for_repair = (capacity * at_risk).min(spare as f64 * CUSHION_SHARES.1);
+        let cushion = if repair { 0.0 } else { for_failover.max(for_repair) };
         // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
@@ -115,7 +127,7 @@ impl Marks {
         let floor = reserve + for_puts.min(capacity / REPAIR_SHARE as f64).max(1.0);
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
-        let low = reserve + lead.max(cushion);
+        let low = reserve + ahead.max(cushion);
         Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
 }

@@ -155,7 +155,8 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
         let (supply, globals) = (view.state.supply(), view.map.globals);
-        let outlook = Outlook { spare: self.spare(supply, view), at_risk: 0.0, repair: true };
+        let outlook =
+            Outlook { spare: self.spare(supply, view), at_risk: 0.0, repair: true, queued: 0.0 };
         let marks = Marks::new(supply, &self.demand, outlook);
         let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
         let owed = self.owed();
@@ -213,7 +214,7 @@ impl Cleaner {
         steps.extend(self.supervisor.watch_survey(view, totals));
         match self.supervisor.watch_queue(supply, view, reports) {
             Some(withdrawal) => steps.push(withdrawal),
-            None => self.plan(supply, view, totals, servers, steps),
+            None => self.plan(supply, view, reports, servers, steps),
         }
         steps.extend(self.balance.favour(view));
         steps.extend(self.call_off_drain(view));

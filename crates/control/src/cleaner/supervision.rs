@@ -21,8 +21,8 @@ const STALL: Duration = Duration::from_secs(5);
 const STARVED: Duration = Duration::from_secs(1);
 /// A survey is given up when nothing has been walked or answered for this long, which a failover does not take.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A steward lags once it has owed a victim for so many passes. One is begun and another ended in that time.
-const LAG_PASSES: u32 = 4;
+/// A steward lags once it has owed a victim for so many passes. Even one that cuts its passes short has ended two by then.
+const LAG_PASSES: u32 = 5;
 
 /// What is in the queue. Sizes are in segments.
 #[derive(Debug, Default)]

@@ -85,9 +85,9 @@ fn in_a_pool_at_its_low_mark_cleaning_makes_room_and_no_put_waits() {
 
 #[test]
 fn twins_take_scarce_room_a_few_at_a_time() {
-    let most_at_once = |mut cluster: Cluster| {
+    let most_at_once = |cluster: &mut Cluster, nth: usize| {
         let mut most = 0;
-        cluster.world.servers[0].answers = false;
+        cluster.world.servers[nth].answers = false;
         cluster.within(ms(15_000), |c| {
             most = most.max(c.map().twins.len());
             most > 0 && c.status().under_replicated == 0
@@ -98,7 +98,9 @@ fn twins_take_scarce_room_a_few_at_a_time() {
     tight.world.records.put_rate = 1000.0;
     tight.within(ms(60_000), |c| c.status().segments_cleaned > 300);
     tight.world.records.put_rate = 200.0;
-    let (tight, roomy) = (most_at_once(tight), most_at_once(twelve_servers()));
+    // The first repair uses up the room that was kept for it.
+    most_at_once(&mut tight, 0);
+    let (tight, roomy) = (most_at_once(&mut tight, 1), most_at_once(&mut twelve_servers(), 0));
     assert!(3 * tight <= 2 * roomy, "{tight} and {roomy}");
 }
 

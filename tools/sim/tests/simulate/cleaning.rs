@@ -72,8 +72,33 @@ pub fn one_slow_steward(seed: u64) -> Plan {
 }
 
 #[test]
-fn a_victim_is_freed_before_older_ones_that_a_slow_steward_still_needs() {
-    assert_reaches(&["victims freed out of turn"], 1, one_slow_steward);
+fn victims_are_freed_beside_a_slow_steward() {
+    assert_reaches(&["segments freed"], 2, one_slow_steward);
+}
+
+/// Shards have moved, so the steward that pauses has records in every victim.
+#[test]
+fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
+    let tally = assert_passes(2, |seed| {
+        let mut plan = overwrites(seed);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
+        (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (12_000, 12_000, 400);
+        plan.load.filled_percent = 100;
+        let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+        let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
+        let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
+        let pauses = (2..12).map(|second| at(1000 * second, Who::Host(Host::Node(0)), &paused));
+        plan.scenes = moves.chain(pauses).collect();
+        plan
+    });
+    assert!(tally.counts["relocations"] > 10_000, "{:#?}", tally.counts);
+    assert_eq!(
+        tally.counts.get("maps with no room").copied().unwrap_or(0),
+        0,
+        "{:#?}",
+        tally.counts
+    );
 }
 
 /// Shards move faster than a pass over the victims ends.

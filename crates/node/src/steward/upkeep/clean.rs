@@ -242,8 +242,10 @@ impl Cleaner {
         let left = self.moves.unfinished();
         let is_awaited = ctx.map.globals.cleaning.survey > pass.survey;
         if !left.is_empty() && (is_awaited || self.victims.gains_without(pass.number, &left)) {
-            self.victims.leave(pass.number, &left);
-            self.moves.retain(|id| self.victims.is_taken(id));
+            self.moves.retain(|id| self.victims.was_in(ctx, pass.number - 1, id));
+            if upheld(Rule::CutPassLeavesVictims) {
+                self.victims.leave(pass.number, &left);
+            }
             self.is_wanted = true;
         }
     }
