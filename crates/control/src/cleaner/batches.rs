@@ -42,7 +42,7 @@ pub(super) struct Plan {
     at: Awake,
     pub totals: Counters,
     sealed: u64,
-    /// It had no victim that pays, though it had findings to go by.
+    /// It had no victim that pays, though it had findings from after the last victims were queued.
     pub fruitless: bool,
     /// Repair waited for room, and cleaning had none to give.
     pub spent: bool,
@@ -56,7 +56,7 @@ pub(super) struct Plan {
 #[derive(Debug, Default)]
 pub(super) struct Meter {
     filled: Awake,
-    /// What may be gained for puts, and moved for repair. A whole victim may overdraw either.
+    /// What may be gained for puts, and moved for repair. A whole victim may overdraw the first.
     gain: f64,
     moves: f64,
     /// The live share of the last victims.
@@ -158,18 +158,16 @@ impl Cleaner {
             selection.pick_for_space(&all, lack.min(self.meter.gain), budget, dense);
         }
         let (for_puts, moved_for_puts) = (selection.gain, selection.live);
-        // Repair leaves the victims that must go half of its share.
-        let share =
-            (marks.repair_budget - backlog.live() - moved_for_puts).min(self.meter.moves).max(0.0);
+        let urgent = Clearer::urgent_floor(supply, view).filter(|_| self.clearer.waits);
+        let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
+        let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);
         marks.repair_budget = moved_for_puts + share;
         if informed && (repair || for_tables.is_some()) {
-            let part = if must_empty && marks.free > marks.floor {
-                (share / 2.0).max(share.min(1.0))
-            } else {
-                share
-            };
-            let wanted =
-                lack.max(marks.floor + 1.0 - marks.free) + if must_empty { share } else { 0.0 };
+            // While there is room to move them to, victims that must go get half of repair's share.
+            let halves = must_empty && marks.free > marks.floor;
+            let part = if halves { (share / 2.0).max(share.min(1.0)) } else { share };
+            let for_sites = if self.clearer.waits { share } else { 0.0 };
+            let wanted = lack.max(marks.floor + 1.0 - marks.free) + for_sites;
             selection.pick_for_space(&all, wanted, moved_for_puts + part, dense);
         }
         let spent = if is_idle { informed && selection.gain < 1.0 } else { self.planned.spent };
@@ -180,12 +178,12 @@ impl Cleaner {
                 || uncopied.contains(&it.id)
                 || it.gain() >= 0.0 && needs_repair(it.homes, view, servers)
         };
-        if let Some(floor) = Clearer::urgent_floor(supply, view) {
+        if let Some(floor) = urgent {
             let marks = Marks { floor: marks.floor.min(floor as f64), ..marks };
             selection.pick_for_repair(all.iter().filter(|it| it.in_site), marks);
         }
         selection.pick_for_repair(all.iter().filter(must_go), marks);
-        if self.balance.is_wanted() {
+        if informed && self.balance.is_wanted() {
             selection.pick_for_repair(self.balance.victims(&all, view).into_iter(), marks);
         }
 
@@ -200,9 +198,10 @@ impl Cleaner {
             ?backlog,
             "planned a batch"
         );
+        if std::env::var_os("DBG").is_some() { eprintln!("{:?} n={count} gain={gain:.1} live={:.1} inf={informed} short={} {marks:.1?} free={} {:?} {:?}", view.awake, selection.live, self.shortage.is_some(), supply.free, (backlog.frees, backlog.unmoved as u32), view.stock.found().map(|it| it.name)); }
         // Puts wait in a shortage, so what it takes is not held against them afterwards.
         self.meter.gain -= if is_careful { 0.0 } else { for_puts };
-        self.meter.moves -= selection.live - moved_for_puts;
+        self.meter.moves -= (selection.live - moved_for_puts).min(self.meter.moves.max(0.0));
         if count > 0 {
             self.meter.density = selection.live / count as f64;
             let (ordinal, victims) =
@@ -214,7 +213,7 @@ impl Cleaner {
             at: view.awake,
             totals: *totals,
             sealed: view.state.tally.segments_sealed,
-            fruitless: informed && is_idle && count == 0,
+            fruitless: informed && is_idle && count == 0 && survey >= Some(view.map.globals.cleaning.queued),
             spent: spent && lacks_room,
             gain: if is_idle && count == 0 {
                 0.0

@@ -115,3 +115,19 @@ fn replacing_the_replicas_of_a_server_that_is_down_hurries_nobody() {
     cluster.world.servers[0].answers = true;
     cluster.within(ms(3000), |c| c.map().globals.settled > awaited);
 }
+
+#[test]
+fn a_pool_that_is_being_cleaned_keeps_the_room_to_repair_a_server_or_a_rack() {
+    for (racks, percent) in [("", 50), ("abcdefabcdef", 35)] {
+        let shape = Shape { nodes: 6, servers: 12, segments_per_server: 400, ..Shape::default() };
+        let mut cluster = filled(&Shape { racks, ..shape }, percent);
+        cluster.world.records.put_rate = 1000.0;
+        cluster.within(ms(60_000), |c| c.status().segments_cleaned > 1000);
+        let share = if racks.is_empty() { 400 / 2 } else { 400 };
+        for _ in 0..100 {
+            cluster.run(ms(50));
+            let headroom = cluster.map().globals.headroom;
+            assert!(headroom > share * 2 / 3, "{headroom} free for {share}");
+        }
+    }
+}

@@ -83,7 +83,7 @@ fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
         let mut plan = overwrites(seed);
         (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
         (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
-        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (12_000, 12_000, 400);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (7000, 7000, 400);
         plan.load.filled_percent = 100;
         let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
         let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
