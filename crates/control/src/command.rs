@@ -21,6 +21,11 @@ pub struct Command {
 }
 
 impl Command {
+    /// Whether release 0.5.0 could not read it.
+    pub fn is_of_the_bridge(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Bridge { .. } | Step::Unbridge))
+    }
+
     /// As a release with that pool format would have had it. The simulator gets its former tables so.
     pub fn with_pool_format(mut self, format: u16) -> Self {
         for step in &mut self.steps {
@@ -193,4 +198,10 @@ pub(crate) enum Step {
     RuleOnTables(Vec<(ShardId, crate::Ruling)>),
     /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
     AwaitHolder(Incarnation, hotshard_map::Applicant),
+    /// Freezes the state for the next release, if it is clean. The servers up to this one show a clock.
+    Bridge {
+        last_server: ServerId,
+    },
+    /// The only step that a frozen state takes.
+    Unbridge,
 }

@@ -138,7 +138,7 @@ pub struct Findings {
 /// What becomes of tables that [await acceptance](Tables::await_acceptance).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ruling {
-    /// There is one, and the logs bear it out.
+    /// There is one, which is served. Only the logs of release 0.5.0 have this.
     Believed,
     /// There are two, which the steward compares.
     Compared,
@@ -184,6 +184,10 @@ pub enum Request {
     BeginDrain(ServerId),
     /// The second half. It never begins the drain again, and is refused once that has been called off.
     FinishDrain(ServerId),
+    /// Done when the state is frozen for the next release. The servers up to this one show a clock.
+    Bridge(ServerId),
+    /// Done when it is not.
+    Unbridge,
 }
 
 /// How far a [`Request`] has come.
@@ -264,4 +268,6 @@ pub enum Refusal {
          start it, or remove it and run `hotshard accept-loss`, and then drain again"
     )]
     StalledUpgrade(u64),
+    #[error("{}", crate::leader::bridge::FROZEN)]
+    Bridged,
 }

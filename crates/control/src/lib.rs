@@ -30,6 +30,7 @@ pub use io::{
     Findings, Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request,
     Ruling, Seed,
 };
+pub use leader::bridge::Outlook;
 pub use roll::LINK_SILENCE;
 pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
@@ -38,3 +39,5 @@ pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus
 pub const STATE_FORMAT: u16 = 6;
 /// The oldest version that is read.
 pub const OLDEST_STATE_FORMAT: u16 = 2;
+/// That of a state which is frozen for the next release.
+pub const BRIDGED_FORMAT: u16 = 7;

@@ -196,6 +196,9 @@ fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
 }
 
 fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String> {
+    if view.state.is_bridged() {
+        return vec![crate::leader::bridge::FROZEN.to_owned()];
+    }
     let mut problems = Vec::new();
     if !status.formed {
         let lack = view.state.created().then(|| view.state.lacks_to_form()).flatten();
@@ -256,7 +259,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
         (
             shards_whose(Tables::await_acceptance),
-            "shards have only one table of an earlier release left, or one replica of its log, so they are refused; `hotshard accept-loss` checks such a table against the logs",
+            "shards have only one table of an earlier release left, or one replica of its log, so they are refused; `hotshard accept-loss` saves such a table's values to a file, for you to load",
         ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),

@@ -162,6 +162,8 @@ async fn take_part(
     queue: mpsc::Receiver<desk::Event>,
 ) -> Result<End, Error> {
     restart::ask_the_others(shared, &config.data, config.vouch).await?;
+    // Only now, so that the earlier release can start again on a folder whose coordinator never joined.
+    shared.log.raise_format(store::Format::LATEST).await?;
     stamps::sweep(shared.seat, &config.data);
     let state = machine.state().clone();
     let network = Network::new(shared.clone());

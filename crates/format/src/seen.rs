@@ -16,7 +16,7 @@ use crate::ids::{MapVersion, ShardId};
 use crate::rules::{Rule, upheld};
 use crate::slot::Fingerprint;
 use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
-use crate::write::{Error, IdDigest, Outcome, Write};
+use crate::write::{Error, IdDigest, Outcome};
 
 /// When an id may be forgotten: an [`Uptime`] plus [`COUNTED`].
 ///
@@ -86,13 +86,6 @@ pub enum IdUse {
     LaterField = 7,
 }
 
-impl IdUse {
-    /// Whether 0.2.0 and 0.3.0 had this kind. They stored zero for all of theirs.
-    fn was_stored_as_zero(self) -> bool {
-        matches!(self, Self::Spend | Self::Add | Self::Subtract)
-    }
-}
-
 /// One id, what it was used for, and how its first write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -159,11 +152,15 @@ impl Seen {
     }
 
     /// The reply to a later write with this id: the first write's result, if it is of the same kind.
+    ///
+    /// Releases 0.2.0 and 0.3.0 stored no kind, and a spend and an increment can leave the same bytes.
     pub fn reply_to(&self, used: IdUse) -> Result<Outcome, Error> {
         let (first, ending) =
             (self.use_and_ending >> ENDING_BITS, self.use_and_ending % (1 << ENDING_BITS));
-        let is_repeat = first == used as u8 || first == 0 && self.may_have_been(used);
-        if !is_repeat && upheld(Rule::IdHasOneUse) {
+        if first == 0 {
+            return Err(Error::IdUnclear);
+        }
+        if first != used as u8 && upheld(Rule::IdHasOneUse) {
             return Err(Error::IdReused);
         }
         if let Some(place) = ending.checked_sub(FAILED) {
@@ -171,28 +168,6 @@ impl Seen {
         }
         let (applied, existed) = (ending & APPLIED != 0, ending & EXISTED != 0);
         Ok(Outcome { applied, existed, number: self.number.get(), ..Outcome::default() })
-    }
-
-    /// For an entry that was stored without its use. Only some endings tell a spend from an increment.
-    fn may_have_been(&self, used: IdUse) -> bool {
-        let is_spend = used == IdUse::Spend;
-        used.was_stored_as_zero()
-            && match self.use_and_ending {
-                0 | EXISTED => is_spend,
-                APPLIED => !is_spend && (used == IdUse::Add) == (self.number.get() >= 0),
-                _ => !is_spend || self.number.get() >= 0,
-            }
-    }
-
-    /// Whether it was stored without its use, and its ending fits a spend as well as an increment.
-    #[inline]
-    pub fn is_unclear(&self) -> bool {
-        self.use_and_ending == APPLIED + EXISTED
-    }
-
-    /// What its write left in the key, if it was stored without its use and did not fail.
-    pub fn left(&self) -> Option<i64> {
-        (self.use_and_ending < FAILED).then(|| self.number.get())
     }
 
     /// The ids in a chunk's value, or in what follows a record's [`Chunks`].
@@ -204,43 +179,6 @@ impl Seen {
     /// When all of these may be forgotten.
     pub fn latest(ids: &[Self]) -> Until {
         ids.iter().map(Self::until).max().unwrap_or_default()
-    }
-}
-
-/// An id, with what its key held after the one before it. Only that says anything about the use of an
-/// [unclear](Seen::is_unclear) one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Found {
-    pub seen: Seen,
-    pub before: Option<i64>,
-    /// The id before it, if there is one, is in an earlier chunk.
-    pub is_first: bool,
-}
-
-impl Found {
-    /// The one at this place in a record or a chunk.
-    pub fn at(ids: &[Seen], place: usize) -> Self {
-        let before = ids[..place].last().and_then(Seen::left);
-        Self { seen: ids[place], before, is_first: place == 0 }
-    }
-
-    /// Whether an earlier chunk may say more.
-    pub fn lacks_a_clue(&self) -> bool {
-        self.seen.is_unclear() && self.is_first && self.before.is_none()
-    }
-
-    /// Whether the write may be taken for a repeat. An increment is only if it explains the whole step from the id
-    /// before, or else a refund would get its spend's reply. A spend is unless such an increment explains that.
-    pub fn admits(&self, write: &Write) -> bool {
-        let explains = |by: i128| {
-            self.before.is_some_and(|it| i128::from(it) + by == i128::from(self.seen.number.get()))
-        };
-        match *write {
-            _ if !self.seen.is_unclear() => true,
-            Write::IncrementOnce { by, .. } => explains(by.into()),
-            Write::SpendOnce { amount, .. } => amount == 0 || !explains(amount.into()),
-            _ => true,
-        }
     }
 }
 
@@ -369,58 +307,12 @@ mod tests {
     }
 
     #[test]
-    fn an_id_that_was_stored_without_its_use_gives_every_write_the_first_reply() {
-        let taken = Outcome { applied: true, existed: true, number: 30, ..Outcome::default() };
-        for (ending, result) in [(3, Ok(taken)), (6, Err(Error::WrongType))] {
-            let stored = [&[7; 16][..], &30i64.to_le_bytes(), &[0; 4], &[ending]].concat();
+    fn an_id_that_was_stored_without_its_use_is_no_writes_repeat() {
+        for ending in 0..FAILED + ERRORS.len() as u8 {
+            let stored = [&[7; 16][..], &500i64.to_le_bytes(), &[0; 4], &[ending]].concat();
             let replies = USES.map(|it| Seen::all_in(&stored)[0].reply_to(it));
-            assert_eq!(replies, USES.map(|_| result.clone()));
+            assert_eq!(replies, USES.map(|_| Err(Error::IdUnclear)));
         }
-    }
-
-    fn without_use(number: i64, ending: u8) -> Seen {
-        Seen { id: [7; 16], number: number.into(), until: 0.into(), use_and_ending: ending }
-    }
-
-    #[test]
-    fn such_an_id_refuses_a_write_that_cannot_have_ended_so() {
-        let cases = [
-            (30, EXISTED, IdUse::Add),
-            (30, APPLIED, IdUse::Spend),
-            (30, APPLIED, IdUse::Subtract),
-            (-30, APPLIED, IdUse::Add),
-            (-1, APPLIED + EXISTED, IdUse::Spend),
-        ];
-        for (number, ending, used) in cases {
-            assert_eq!(without_use(number, ending).reply_to(used), Err(Error::IdReused));
-        }
-    }
-
-    /// Whether an increment and a spend of 500 pass for the last of the writes that left these numbers.
-    fn admitted(numbers: &[i64]) -> [bool; 2] {
-        let ids = Vec::from_iter(numbers.iter().map(|&it| without_use(it, APPLIED + EXISTED)));
-        let (found, id) =
-            (Found::at(&ids, ids.len() - 1), crate::write::WriteId::new("a").unwrap());
-        [
-            Write::IncrementOnce { id, by: 500, expiry: Default::default() },
-            Write::SpendOnce { id, amount: 500 },
-        ]
-        .map(|it| found.admits(&it))
-    }
-
-    #[test]
-    fn a_refund_with_the_id_of_an_earlier_releases_spend_is_refused() {
-        for numbers in [&[500][..], &[1000, 500], &[100, 500]] {
-            assert_eq!(admitted(numbers), [false, true]);
-        }
-        assert_eq!(admitted(&[500, 1000]), [true, false]);
-    }
-
-    /// A known issue. A spend from 1,000 left these very bytes, and its repeat must get its reply.
-    #[test]
-    #[should_panic(expected = "the spend is swallowed")]
-    fn a_spend_with_the_id_of_an_earlier_releases_only_increment_is_refused() {
-        assert!(!admitted(&[500])[1], "the spend is swallowed");
     }
 
     #[test]

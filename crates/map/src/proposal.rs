@@ -265,4 +265,6 @@ pub enum Proposal {
         server: ServerId,
         word: MapVersion,
     },
+    /// The shard has too many keys for a table of today's format. It is news for the leader, and is not logged.
+    Unconvertible(ShardId),
 }

@@ -3,6 +3,7 @@
 //! stock, which followers work out too.
 
 mod batcher;
+pub(crate) mod bridge;
 pub(crate) mod group;
 mod last_rack;
 mod loss;
@@ -75,6 +76,8 @@ pub(crate) struct Leader {
     spreader: Spreader,
     acceptance: Acceptance,
     muster: Muster,
+    /// When a steward last said that a shard has too many keys to be converted.
+    unconvertible: Option<(hotshard_format::ids::ShardId, Awake)>,
     /// Since when the usable servers have all been in one rack.
     one_rack_since: Option<Moment>,
     next_tick: Moment,
@@ -101,6 +104,7 @@ impl Leader {
             spreader: Spreader::default(),
             acceptance: Acceptance::default(),
             muster: Muster::default(),
+            unconvertible: None,
             one_rack_since: None,
             next_tick: view.now,
             next_review: view.now,
@@ -133,6 +137,10 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
+                    if let Proposal::Unconvertible(shard) = each {
+                        self.unconvertible = Some((shard, view.awake));
+                        continue;
+                    }
                     let Some(each) = self.cleaner.affordable(each, view) else { continue };
                     let Some(each) = self.cleaner.unless_early(from, each) else { continue };
                     self.cleaner.proposed(&each, view);
@@ -189,6 +197,11 @@ impl Leader {
             decisions.extend(members::furnish(view, &decisions));
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
+            // A frozen state's log must stay empty.
+            if view.state.is_bridged() && !command.steps.contains(&Step::Unbridge) {
+                self.batcher.applied(command.tag, view.awake);
+                break;
+            }
             command.hints = self.hints(&command.steps, view);
             command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));

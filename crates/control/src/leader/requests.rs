@@ -19,6 +19,11 @@ impl Leader {
     pub fn request(&mut self, request: Request, view: View) -> Answer {
         let is_draining = |server| view.map.servers.get(&server).map(|row| row.draining);
         match request {
+            Request::Bridge(last_server) => {
+                Ok(self.freeze(true, Step::Bridge { last_server }, view))
+            }
+            Request::Unbridge => Ok(self.freeze(false, Step::Unbridge, view)),
+            _ if view.state.is_bridged() => Err(Refusal::Bridged),
             Request::AddServer(address) => self.add_server(address, view),
             Request::BeginDrain(server) if is_draining(server) == Some(true) => Ok(Progress::Done),
             Request::FinishDrain(server) if is_draining(server) == Some(false) => {

@@ -4,6 +4,7 @@
 mod ageing;
 mod bequests;
 mod berths;
+mod bridge;
 mod census;
 mod crowd;
 mod deal;
@@ -83,6 +84,9 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
+    /// See [`bridge`]. A snapshot says it in its header.
+    #[serde(skip)]
+    is_bridged: bool,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -137,6 +141,8 @@ struct Effects {
     regroups: bool,
     /// A server has come, gone or been labelled.
     redeals: bool,
+    /// The state is to be frozen after this command, if it is still clean.
+    bridges: bool,
 }
 
 impl State {
@@ -153,6 +159,10 @@ impl State {
         &mut self,
         command: Command,
     ) -> (Option<Delta>, Vec<ShardId>) {
+        if self.is_bridged {
+            self.is_bridged = !command.steps.contains(&Step::Unbridge);
+            return (None, Vec::new());
+        }
         let globals = self.map.globals;
         for step in command.steps {
             self.step(step, &command.hints);
@@ -179,7 +189,8 @@ impl State {
         self.note_crew();
         self.guard_reserve();
 
-        let Effects { mut changes, moved, .. } = std::mem::take(&mut self.effects);
+        let Effects { mut changes, moved, bridges, .. } = std::mem::take(&mut self.effects);
+        self.is_bridged = bridges && self.round.is_none() && self.leftovers().is_empty();
         if self.map.globals != globals {
             changes.push(Change::Globals(self.map.globals));
         }
@@ -262,6 +273,8 @@ impl State {
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
+            Step::Bridge { last_server } => self.bridge(last_server),
+            Step::Unbridge => {}
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
                 if let Some(arena) = self.pool.arenas.get_mut(&server) {
@@ -325,6 +338,7 @@ impl State {
             Proposal::Blame { shard, epoch, server } => self.blame(from, shard, epoch, server),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
             Proposal::FalseFloor { server, word } => self.false_floor(server, word),
+            Proposal::Unconvertible(_) => {}
             Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Needed { server, place } => self.needed(server, place),
             Proposal::Renewed { shards } => self.renewed(from, &shards),

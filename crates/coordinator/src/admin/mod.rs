@@ -1,11 +1,13 @@
 //! What an operator can ask of the coordinators. A link carries one question and its answer at a
 //! time.
 
+mod bridge;
 mod client;
 mod clock;
 mod pool;
 mod server;
 
+pub use bridge::Crossing;
 pub use client::{Client, Error};
 pub use clock::WallClock;
 pub use hotshard_control::{Progress, Refusal, Request};
@@ -52,6 +54,8 @@ enum Question {
     },
     /// A status that is healthy only if every process has been heard since the question.
     CheckedStatus,
+    /// For each coordinator. If the state is frozen, it puts a snapshot in place of its log.
+    Crossing,
 }
 
 /// A coordinator that has the cluster's log, and so a say in a replacement.
@@ -74,4 +78,5 @@ enum Answer {
     Impossible(String),
     /// Another coordinator, or this one later, may do better. It says why.
     NotNow(String),
+    Crossing(Crossing),
 }

@@ -56,6 +56,8 @@ pub enum Change {
     /// The stored vote again, now that its candidate has won. It is worth no sync of its own.
     Won(Vote),
     Notes(Box<Notes>),
+    /// Closes the folder to the releases that do not know this format.
+    Raise(Format),
 }
 
 pub struct Disk(Database);
@@ -83,11 +85,6 @@ impl Disk {
             read(entries, values)
         })?;
         Ok((disk, contents))
-    }
-
-    /// Closes the folder to older releases, which could not read what this one is going to store.
-    pub fn upgrade(&self) -> io::Result<()> {
-        self.transact(|_, values| put(values, "format", &Format::LATEST))
     }
 
     /// Empties the log, and keeps only what it knows of its cluster and the other coordinators.
@@ -165,6 +162,10 @@ fn apply(change: &Change, entries: &mut Entries, values: &mut Values) -> io::Res
             put(values, "purged", last)
         }
         Change::Vote(vote) | Change::Won(vote) => put(values, "vote", vote),
+        Change::Raise(to) => {
+            let format = get::<Format>(values, "format")?.unwrap_or_default().max(*to);
+            put(values, "format", &format)
+        }
         Change::Notes(notes) => {
             put(values, "notes", notes)?;
             put(values, "lineup", &notes.lineup)

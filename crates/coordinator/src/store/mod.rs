@@ -17,6 +17,7 @@ pub use log::Log;
 pub use machine::Machine;
 pub use snapshot::Image;
 use tokio::sync::mpsc;
+pub use upgrade::Format;
 
 use crate::Monitor;
 use crate::desk::Event;
@@ -40,7 +41,6 @@ pub fn open(
     if file.newest().and_then(|snapshot| snapshot.meta.last_log_id) < contents.purged {
         return Err(damaged("the snapshot is older than the start of the log"));
     }
-    disk.upgrade()?;
     let log = Log::start(disk, contents, monitor.clone())?;
     let machine = Machine::load(file, log.clone(), desk, monitor.clone())?;
     Ok((log, machine))

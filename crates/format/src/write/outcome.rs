@@ -122,7 +122,7 @@ pub enum Error {
     #[error("value is NaN or Infinity")]
     InfiniteAmount,
     #[error(
-        "a command with this id was applied before the upgrade, and nothing shows that it was of this kind, so nothing was changed; a repeat needs nothing more, and a refund needs an id of its own"
+        "a command with this id was carried out by release 0.3.0 or earlier, which did not store its kind, so nothing was changed; a repeat needs nothing more, and another command needs an id of its own"
     )]
     IdUnclear,
 }

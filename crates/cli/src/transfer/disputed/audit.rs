@@ -1,15 +1,14 @@
-//! Checks a shard's last table of an earlier release against the logs.
+//! Finds the last values of the keys in a shard's last table of an earlier release.
 //!
-//! Its cells have no check, but batches and records do. A slot is borne out if a batch wrote it, no other slot
-//! has its key, and no batch has replaced or deleted it since. A live record is never cleaned away, so a slot that
-//! leads to an older value of a live key always fails that.
+//! Its cells have no check, but batches and records do. So the logs show where a batch has replaced or deleted
+//! what a slot leads to.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use hotshard_format::batch::{Entry, Stored, Update};
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::former::{is_after, is_within};
+use hotshard_format::former::is_after;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ShardId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
@@ -136,32 +135,6 @@ impl Audit {
             || later(position).any(has_these_tables)
     }
 
-    /// Whether no slot can give a wrong answer. One that leads to no good record gives none.
-    pub fn bears_out(&self, pool: &mut Pool) -> Result<bool> {
-        self.bears_out_by(|slot| Ok(pool.record(slot, |_| ())?.is_some()))
-    }
-
-    fn bears_out_by(&self, mut has_record: impl FnMut(Slot) -> Result<bool>) -> Result<bool> {
-        for table in &self.tables {
-            let mut names = HashSet::new();
-            for &(position, slot) in table {
-                let is_true = match self.origins[&place(slot)] {
-                    None => !has_record(slot)?,
-                    // A recovery in place raises a version by one without logging it.
-                    Some(origin @ (name, put)) => {
-                        (put.slot.says_the_same(slot) && is_within(slot, put.slot, 1))
-                            && names.insert(name)
-                            && (self.successor(origin).is_none() && !self.is_deleted(put, position))
-                    }
-                };
-                if !is_true {
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
-    }
-
     /// For each slot, that of its key's last record, unless the logs show that the key was deleted.
     pub fn latest_slots(&self) -> Vec<Slot> {
         let latest = self.tables.iter().flatten().filter_map(|&(position, slot)| {
@@ -211,7 +184,7 @@ mod tests {
     }
 
     /// The table is built in epoch 2. Each change is an epoch, a position, a slot and a value.
-    fn audit(table: &[(u32, Slot)], log: &[(u32, u32, Slot, &str)]) -> (bool, Vec<Slot>) {
+    fn audit(table: &[(u32, Slot)], log: &[(u32, u32, Slot, &str)]) -> Vec<Slot> {
         let mut audit = Audit { born: MapVersion(2), present: Epoch(9), ..Audit::default() };
         audit.add_table(table.to_vec());
         let building = (2, 99, Slot::UNUSED, "");
@@ -221,28 +194,15 @@ mod tests {
             let record = (!slot.is_empty()).then_some(record);
             audit.see(update, (MapVersion(epoch.into()), BatchNumber(number)), record);
         }
-        (audit.bears_out_by(|_| Ok(true)).unwrap(), audit.latest_slots())
+        audit.latest_slots()
     }
 
     #[test]
-    fn a_slot_is_borne_out_only_if_it_has_the_last_value_of_its_key_alone() {
+    fn the_last_value_of_each_key_is_saved() {
         let (old, new) = (used(0, 1), used(64, 2));
         let log = [(1, 5, old, "1000"), (1, 5, new, "900")];
-        assert_eq!(audit(&[(5, new)], &log), (true, vec![new]));
-        assert_eq!(audit(&[(5, old)], &log), (false, vec![new]));
-        assert!(!audit(&[(5, new), (6, new)], &log).0);
-        assert!(!audit(&[(5, old.with_version(3))], &log[..1]).0);
-        assert!(!audit(&[(5, new)], &log[..1]).0);
-        assert!(audit(&[(5, old)], &[log[0], (1, 5, new, "1000")]).0);
-        assert!(audit(&[(5, old)], &[log[0], (9, 5, new, "900")]).0);
-    }
-
-    /// A known issue. The logs are those of a key that was never deleted.
-    #[test]
-    #[should_panic(expected = "the deleted key comes back")]
-    fn a_stray_slot_is_not_borne_out_once_its_delete_is_cleaned_away() {
-        let stray = used(0, 1);
-        assert!(!audit(&[(6, stray)], &[(1, 5, stray, "1")]).0, "the deleted key comes back");
+        assert_eq!(audit(&[(5, new)], &log), [new]);
+        assert_eq!(audit(&[(5, old)], &log), [new]);
     }
 
     #[test]
@@ -260,7 +220,7 @@ mod tests {
             let found =
                 audit(&[(6, slot)], &[(put_in, 5, slot, "1"), (epoch, position, delete, "")]);
             let slots = Vec::from_iter((!is_deleted).then_some(slot));
-            assert_eq!(found, (!is_deleted, slots), "{put_in} {epoch} {position}");
+            assert_eq!(found, slots, "{put_in} {epoch} {position}");
         }
     }
 }

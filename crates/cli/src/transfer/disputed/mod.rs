@@ -1,5 +1,5 @@
-//! Saves what `accept-loss` would destroy where a shard's two tables of an earlier release differ, or where its
-//! last one is [not borne out](audit).
+//! Saves what `accept-loss` would destroy where a shard's two tables of an earlier release differ, or where only
+//! one is left. That is never believed, since a deleted key's stray slot may have left no trace in the [logs](audit).
 //!
 //! Nothing may show which table is right, but the records that they lead to have checksums. A steward leaves such
 //! cells and their records alone until the acceptance, so they can be read straight from the memory servers.
@@ -86,7 +86,8 @@ impl Disputed {
         let (guests, secret) = (guests(target)?, target.access()?.secret);
         let (store, map) = (&guests.0[0], map_of(&guests.0[0])?);
         let tables = |id: ShardId| &map.shards[id.index()].tables;
-        let doubted = shards.iter().filter(|&&id| tables(id).is_doubted).count();
+        let is_choice = |id| tables(id).is_doubted && tables(id).all_replicas().count() == 2;
+        let doubted = shards.iter().filter(|&&id| is_choice(id)).count();
         ensure!(doubted == 0 || logs.is_some(), Undecided(doubted));
         let is_unwanted = |id| tables(id).is_doubted && logs == Some(UncheckedLogs::GiveUp);
         let mut left = Vec::new();
@@ -105,14 +106,8 @@ impl Disputed {
         for group in left.chunks(AUDIT_BYTES.div_ceil(largest) as usize) {
             let pool = &mut Pool::new(map_of(store)?, &secret);
             for (id, audit) in Audit::of(pool, group)? {
-                let ruling = if !is_unwanted(id) && audit.bears_out(pool)? {
-                    stays_in_place((store, pool), id, &audit.latest_slots())?;
-                    Ruling::Believed
-                } else {
-                    self.save_slots((store, pool), folder, id, &audit.latest_slots())?;
-                    Ruling::GivenUp
-                };
-                self.findings.rulings.insert(id, ruling);
+                self.save_slots((store, pool), folder, id, &audit.latest_slots())?;
+                self.findings.rulings.insert(id, Ruling::GivenUp);
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Each scenario runs against the binary of each release, which `packaging/old-release` builds once:
 //! `cargo test --test operations upgrade -- --ignored`. Only `old_tables` knows the bytes of a table.
 
+mod bridge;
 mod ledger;
 mod old_tables;
 mod release;
@@ -25,6 +26,8 @@ macro_rules! suite {
             scenarios::old_servers_that_are_labelled_can_lose_a_rack,
             scenarios::keys_still_expire,
             scenarios::the_old_release_refuses_upgraded_folders_and_harms_none,
+            bridge::finalizing_can_be_repeated_and_undone,
+            bridge::a_coordinator_that_never_joins_leaves_its_folder_to_the_old_release,
             scenarios::a_dump_loads_whole
             $(, $more::$scenario)*
         );
@@ -42,7 +45,8 @@ macro_rules! suite {
             old_tables::a_slot_that_looks_emptied_in_one_table_is_settled_by_the_logs,
             old_tables::a_last_old_table_is_refused_until_it_is_accepted,
             old_tables::a_last_table_that_leads_to_older_records_is_not_believed,
-            old_tables::the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived,
+            old_tables::the_last_tables_of_a_pool_that_has_lived_are_saved_whole,
+            bridge::a_pool_without_room_is_refused_and_can_be_dumped,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
             $(, $more::$scenario)*
         );
@@ -92,3 +96,4 @@ suite!(
     ledger::its_folder_goes_on_and_restores_budgets_and_ids,
     ledger::its_folder_restores_a_new_cluster
 );
+suite!(@all from_0_5, V0_5, bridge::only_the_coordinators_need_the_bridge);

@@ -358,24 +358,22 @@ pub fn a_last_old_table_is_refused_until_it_is_accepted(release: Release) {
         flip(&local, last, used.iter().map(wrong));
         upgrade_with_last_table(&mut local, last);
         assert_refused(&local, &content);
-        // With the damage undone, acceptance must keep every key. The last node to stop had no heir, so
+        // With the damage undone, the file must have every key. The last node to stop had no heir, so
         // if it wrote the keys, the replay of its log has put some slots right already.
         let now = cells_of::<1>(&local, last);
         let is_left = |&(at, bits): &(usize, Cell)| now[at] == xor(cells[at], bits);
         flip(&local, last, used.iter().map(wrong).filter(is_left));
-        accept_last_table(&mut local, release, &content);
-        local.wait_serving();
-        local.assert_holds(1, &content);
+        assert_only_the_file_has(&mut local, release, &content);
     }
 }
 
-/// No key may have a wrong value after the acceptance, and its file must give each its right one.
+/// No key may have a value after the acceptance, and its file must give each its right one.
 fn assert_only_the_file_has(local: &mut Local, release: Release, content: &Content) {
     let report = accept_last_table(local, release, content);
     local.wait_serving();
-    for (key, value) in content {
+    for key in content.keys() {
         let found = try_to_get(local, key).unwrap();
-        assert!(found.is_none_or(|it| it == *value), "an older value is served");
+        assert_eq!(found, None, "a lone table is believed");
     }
     assert_eq!(report["disputed"], content.len());
     succeeds(local.command("load --if-absent").arg(report["disputed_file"].as_str().unwrap()));
@@ -408,7 +406,7 @@ pub fn a_doubled_slot_in_a_last_table_undoes_no_later_delete(release: Release) {
 }
 
 /// The tables have grown, segments were cleaned, and nodes were killed and recovered, all under the old release.
-pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Release) {
+pub fn the_last_tables_of_a_pool_that_has_lived_are_saved_whole(release: Release) {
     let mut local = release.cluster_with("planner", |spec| {
         (spec.shards, spec.expected_keys, spec.memory) = (8, Some(1000), 192 << 20);
         spec.memory_servers = 2;
@@ -441,8 +439,9 @@ pub fn the_logs_bear_out_the_last_tables_of_a_pool_that_has_lived(release: Relea
             && problems(&local).contains("8 shards have only one table")
     });
     let report = local.json("accept-loss --unchecked-logs keep");
-    assert!(report["were_lost"].as_u64() > Some(0) && report["disputed"] == 0, "{report}");
+    assert!(report["were_lost"].as_u64() > Some(0), "{report}");
     local.wait_serving();
+    succeeds(local.command("load --if-absent").arg(report["disputed_file"].as_str().unwrap()));
     stored.assert_keys(&local);
 }
 
@@ -463,7 +462,12 @@ pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release:
             true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
             false => {
                 succeeds(&mut local.command("remove memory-server-1"));
-                accept_last_table(&mut local, release, &content);
+                let report = accept_last_table(&mut local, release, &content);
+                succeeds(
+                    local
+                        .command("load --if-absent")
+                        .arg(report["disputed_file"].as_str().unwrap()),
+                );
             }
         }
         eventually("the keys are served", || {

@@ -19,20 +19,21 @@ pub enum Release {
     V0_2,
     V0_3,
     V0_4,
+    V0_5,
 }
 
 impl Release {
     pub fn binary(self) -> &'static Path {
-        static BUILT: [OnceLock<PathBuf>; 4] = [const { OnceLock::new() }; 4];
+        static BUILT: [OnceLock<PathBuf>; 5] = [const { OnceLock::new() }; 5];
         BUILT[self as usize].get_or_init(|| {
             let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/old-release");
-            let version = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"][self as usize];
+            let version = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"][self as usize];
             succeeds(Command::new(script).arg(version)).trim_end().into()
         })
     }
 
     pub fn pool_format(self) -> u16 {
-        [1, 2, 3, 4][self as usize]
+        [1, 2, 3, 4, 5][self as usize]
     }
 
     pub fn has_ids_and_hashes(self) -> bool {
@@ -70,8 +71,12 @@ impl Release {
 }
 
 pub fn install(local: &Local) {
+    link(local, Path::new(PROGRAM));
+}
+
+pub fn link(local: &Local, binary: &Path) {
     fs::remove_file(local.path("hotshard")).unwrap();
-    symlink(PROGRAM, local.path("hotshard")).unwrap();
+    symlink(binary, local.path("hotshard")).unwrap();
 }
 
 pub fn nodes() -> impl Iterator<Item = (Role, usize)> {

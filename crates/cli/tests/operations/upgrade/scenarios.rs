@@ -58,7 +58,7 @@ fn assert_goes_on(local: &mut Local, stored: &mut Stored) {
 }
 
 /// The server is drained first, because the drain of one of 0.1.0 cannot reach new coordinators.
-fn replace_server(local: &mut Local, index: usize) {
+pub fn replace_server(local: &mut Local, index: usize) {
     succeeds(&mut local.command(&format!("drain memory-server-{index}")));
     local.cluster.signal(Role::MemoryServer, index, Signal::TERM).unwrap();
     assert!(local.cluster.wait_exit(Role::MemoryServer, index, PATIENCE).is_some());
@@ -331,6 +331,7 @@ pub fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss(release
     release.run(&local, "accept-loss");
     local.wait_serving();
     let (mut stored, mut redis) = (Stored::default(), local.redis(0));
+    stored.has_unclear_ids = true;
     stored.add_hashes(&mut redis);
     stored.add_ids(&mut redis);
 
@@ -349,25 +350,24 @@ pub fn a_refund_with_the_id_of_an_earlier_spend_is_refused(release: Release) {
         pipeline.ignore_errors().query::<Vec<redis::Value>>(&mut local.redis(0)).unwrap()
     };
     let () = local.redis(0).set("budget", 6 * SPENDS).unwrap();
-    let mut first = Vec::new();
     eventually("every spend is answered", || {
-        first = all(&local, "HS.SPEND");
-        !first.iter().any(|it| matches!(it, redis::Value::ServerError(_)))
+        !all(&local, "HS.SPEND").iter().any(|it| matches!(it, redis::Value::ServerError(_)))
     });
     upgrade(&mut local);
-    eventually("each repeat gets its first reply", || all(&local, "HS.SPEND") == first);
     let unclear = Error::IdUnclear.to_string();
-    eventually("each refund is refused for its id", || {
-        let refused = all(&local, "HS.INCRBY").into_iter().filter(|reply| match reply {
-            redis::Value::ServerError(error) if error.code() == "TRYAGAIN" => false,
-            redis::Value::ServerError(error) => {
-                assert_eq!((error.code(), error.details()), ("DATALOSS", Some(&*unclear)));
-                true
-            }
-            _ => panic!("a refund answered {reply:?}"),
+    for command in ["HS.SPEND", "HS.INCRBY"] {
+        eventually("each is refused for its id", || {
+            let refused = all(&local, command).into_iter().filter(|reply| match reply {
+                redis::Value::ServerError(error) if error.code() == "TRYAGAIN" => false,
+                redis::Value::ServerError(error) => {
+                    assert_eq!((error.code(), error.details()), ("DATALOSS", Some(&*unclear)));
+                    true
+                }
+                _ => panic!("a refund answered {reply:?}"),
+            });
+            refused.count() as u64 == SPENDS
         });
-        refused.count() as u64 == SPENDS
-    });
+    }
     assert_eq!(local.redis(0).get("budget"), Ok(SPENDS));
     let refund = redis::cmd("HS.INCRBY").arg(("budget", 5, "refund")).query(&mut local.redis(0));
     assert_eq!(refund, Ok(SPENDS + 5));

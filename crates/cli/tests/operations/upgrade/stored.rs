@@ -24,6 +24,8 @@ pub struct Stored {
     expiries: BTreeMap<Key, i64>,
     /// Writes with ids, and their first replies.
     repeats: Vec<(Pipeline, Vec<Value>)>,
+    /// Their ids were stored without a kind, so each repeat is refused.
+    pub has_unclear_ids: bool,
     /// How often [`Self::change`] has run.
     changes: usize,
 }
@@ -31,6 +33,7 @@ pub struct Stored {
 impl Stored {
     pub fn fill(local: &Local, release: Release) -> Self {
         let mut stored = Self { strings: local.fill(20_000), ..Self::default() };
+        stored.has_unclear_ids = release.pool_format() < 4;
         let mut redis = local.redis(1);
         let odd =
             [(vec![], vec![]), ((0..=255).collect(), vec![0]), (vec![7; 4096], vec![9; 1 << 20])];
@@ -135,13 +138,16 @@ impl Stored {
 
     /// Repeats each write with an id, and gives the codes of the errors. All others must get their first replies.
     pub fn repeat(&self, redis: &mut Connection) -> BTreeSet<String> {
-        let mut codes = BTreeSet::new();
+        let (mut codes, unclear) = (BTreeSet::new(), hotshard_client::Error::IdUnclear.to_string());
         for (pipeline, first) in &self.repeats {
             let replies: Vec<Value> = pipeline.clone().ignore_errors().query(redis).unwrap();
             assert_eq!(replies.len(), first.len());
             for (reply, first) in replies.iter().zip(first) {
                 match reply {
+                    Value::ServerError(error)
+                        if self.has_unclear_ids && error.details() == Some(&unclear) => {}
                     Value::ServerError(error) => _ = codes.insert(error.code().to_owned()),
+                    _ if self.has_unclear_ids => panic!("an id without a kind answered {reply:?}"),
                     _ => assert_eq!(reply, first, "an id was forgotten"),
                 }
             }

@@ -34,12 +34,18 @@ const HEADER: [u8; 2] = [0, STATE_FORMAT as u8];
 impl State {
     /// The state as a snapshot holds it.
     pub fn encode(&self) -> Vec<u8> {
+        if self.is_bridged {
+            return self.encode_bridged();
+        }
         postcard::to_stdvec(&(HEADER, self))
             .expect("the state has only types that postcard encodes")
     }
 
     /// Reads a snapshot of this release or an older one.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        if Self::is_bridged_snapshot(bytes) {
+            return Self::decode_bridged(bytes);
+        }
         if let Some(old) = bytes.strip_prefix(&v0_4::HEADER) {
             return v0_4::decode(old);
         }

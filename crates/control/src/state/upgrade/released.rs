@@ -121,6 +121,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         awaited: Default::default(),
         former_holders: Default::default(),
         next_starts: Default::default(),
+        is_bridged: false,
         effects: Effects::default(),
     }
 }

@@ -230,13 +230,17 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
+fn converted_size(ctx: &Context, shard: &ShardState) -> Option<u32> {
+    let keys = shard.index.keys().or(shard.index.tally.of_table()).unwrap_or(0);
+    let first = ctx.map.settings.first_buckets;
+    size::converted(shard.index.buckets(), keys, first, shard.fill.too_small)
+}
+
 /// The size to convert the shard's tables to, if they are of a former pool format and the pool has room.
 /// Larger tables must not take what a crowded pool keeps for its writes.
 fn conversion(ctx: &Context, shard: &ShardState) -> Option<u32> {
     let (Shape { buckets, is_former }, settings) = (shard.index.shape(), &ctx.map.settings);
-    let keys = shard.index.keys().or(shard.index.tally.of_table()).unwrap_or(0);
-    let (first, too_small) = (settings.first_buckets, shard.fill.too_small);
-    let size = is_former.then(|| size::converted(buckets, keys, first, too_small))??;
+    let size = is_former.then(|| converted_size(ctx, shard))??;
     let has_room = match ctx.map.globals.space {
         Space::Ample => true,
         Space::Crowded | Space::Full => size <= buckets,
@@ -325,6 +329,9 @@ pub struct Rebuilder {
     leap: Option<Leap>,
     /// For the rebuilds that can wait, which must not hold up loads and urgent ones.
     gentle: Pace,
+    /// A shard that can never be converted, and when the leader is next told.
+    unconvertible: Option<ShardId>,
+    complaint: crate::pace::Every,
 }
 
 impl Rebuilder {
@@ -357,6 +364,9 @@ impl Rebuilder {
             shard.fill.sparse.put_off();
         }
         let tables = &ctx.shard(shard.id).tables;
+        if shard.index.shape().is_former && converted_size(ctx, shard).is_none() {
+            self.unconvertible = Some(shard.id);
+        }
         if !tables.suffice() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
             shard.rebuild = None;
@@ -411,6 +421,11 @@ impl Rebuilder {
         bulk: &mut Pace,
         (reshaper, queues): (&mut Reshaper, &mut KeyQueues),
     ) {
+        if let Some(shard) = self.unconvertible.take()
+            && self.complaint.due(ctx.now, Duration::from_secs(1))
+        {
+            ctx.proposals.push(Proposal::Unconvertible(shard));
+        }
         self.rebuilding.retain(|&id| shards.get(id).is_some_and(|shard| shard.rebuild.is_some()));
         let rebuilds = self.rebuilding.iter().filter_map(|&id| shards.get(id)?.rebuild.as_ref());
         self.converting = rebuilds.filter(|rebuild| rebuild.only_converts).count();

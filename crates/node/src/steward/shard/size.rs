@@ -121,11 +121,10 @@ mod tests {
         }
     }
 
-    /// A known issue. A scan's cursor has no room for a larger table's buckets.
+    /// A scan's cursor has no room for a larger table's buckets, so `hotshard upgrade` advises a dump.
     #[test]
-    #[should_panic(expected = "is never converted")]
-    fn a_table_of_over_20_million_keys_is_converted() {
-        assert!(converted(2 << 20, 22_000_000, 16, 0).is_some(), "it is never converted");
+    fn a_table_of_over_20_million_keys_cannot_be_converted() {
+        assert_eq!(converted(2 << 20, 22_000_000, 16, 0), None);
     }
 
     proptest! {

@@ -226,9 +226,6 @@ impl<'a> State<'a> {
         let (id, used) = write.id_and_use()?;
         let seen = self.ids.find(id)?;
         self.ids.repeats += 1;
-        if seen.is_unclear() && seen.reply_to(used).is_ok() && !self.ids.found(seen).admits(write) {
-            return Some(Err(Error::IdUnclear));
-        }
         let has_parts = matches!(write, Write::SpendFieldsOnce { .. });
         Some(if has_parts { self.repeat_parts(write) } else { seen.reply_to(used) })
     }

@@ -130,7 +130,6 @@ impl<'a> Gate<'a> {
         }
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
-        let awaits_chunks = matches!(unknown, Some(Passage::Wait));
         let passage = match unknown {
             Some(passage) => passage,
             None if !can_spill => Passage::Refuse(Error::TooManyIds),
@@ -141,14 +140,7 @@ impl<'a> Gate<'a> {
             None => Passage::Wait,
         };
         // A repeat needs neither room nor any other chunk.
-        let has_receipt = recent.receipt.is_some();
-        let is_known = |id| {
-            let seen = recent.find(id);
-            seen.is_some_and(|it| {
-                !(awaits_chunks && it.is_unclear() && recent.found(it).lacks_a_clue())
-            })
-        };
-        if !has_receipt && own().all(is_known) {
+        if recent.receipt.is_none() && own().all(|id| recent.find(id).is_some()) {
             return Passage::Apply;
         }
         // A key's first id may need a tombstone.
@@ -235,10 +227,6 @@ impl<'a> Gate<'a> {
         let mut is_missed = false;
         let is_open =
             recall(verdicts.inspect(|it| is_missed |= matches!(it, Verdict::Missed)), recent);
-        let is_open = is_open || recent.begins_unclear() && !history.is_loaded();
-        if !is_open {
-            recent.join(&history.seams);
-        }
         history.awaited |= is_open;
         let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
         let is_lost = history.lost || has_gaps;
@@ -260,9 +248,6 @@ impl<'a> Gate<'a> {
         let Some(search) = &mut self.search else { return Some(Passage::Wait) };
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
-        if !is_open {
-            recent.join(&search.seams);
-        }
         let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
         let is_uncharged =
             !search.lost && search.gaps.are_harmless(ctx.map.last_forfeit, recent.list());
@@ -338,7 +323,7 @@ fn recall(verdicts: impl Iterator<Item = Verdict>, recent: &mut Recent) -> bool 
     for verdict in verdicts {
         match verdict {
             Verdict::New | Verdict::Missed => {}
-            Verdict::Seen(found) => recent.recall(found),
+            Verdict::Seen(seen) => recent.recall(seen),
             Verdict::Open => is_open = true,
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{BatchNumber, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Chunks, Found, Horizon, Seen, Until};
+use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
 use hotshard_wire::prefetch::prefetch;
@@ -15,7 +15,6 @@ use super::filter::{BYTES_FOR_ID, Filter};
 use super::gaps::Gaps;
 use super::giver::Giver;
 use super::recent::Recent;
-use super::seams::Seams;
 
 /// The most chunks of one key that are being read.
 const READS: usize = 256;
@@ -46,7 +45,7 @@ pub enum Need<'a> {
 /// What is known of an id.
 pub enum Verdict {
     New,
-    Seen(Found),
+    Seen(Seen),
     /// The filter has it in a chunk that is gone.
     Missed,
     /// A chunk has to be read first.
@@ -69,7 +68,7 @@ pub struct History {
     /// The chunks that are being read, each with the ids that the filter says it may hold.
     reading: FxHashMap<u64, FxHashSet<IdDigest>>,
     /// What those reads showed.
-    found: FxHashMap<(IdDigest, u64), Option<Found>>,
+    found: FxHashMap<(IdDigest, u64), Option<Seen>>,
     gone: FxHashSet<u64>,
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
@@ -77,7 +76,6 @@ pub struct History {
     /// The accepted loss that a ledger had made up for when the chunks were first read.
     pub restored: Option<MapVersion>,
     pub gaps: Gaps,
-    pub seams: Seams,
     /// The filter lacks the ids of a chunk that was gone before it could be read.
     pub is_partial: bool,
     /// The key's key queue waits for a chunk.
@@ -111,7 +109,6 @@ impl History {
             lost: false,
             restored: None,
             gaps: Gaps::default(),
-            seams: Seams::default(),
             is_partial: false,
             gone: FxHashSet::default(),
             awaited: false,
@@ -216,7 +213,6 @@ impl History {
 
     fn add(&mut self, number: u64, ids: &[Seen], seed: u64) {
         let (live, until) = (self.numbers(), Seen::latest(ids));
-        self.seams.read(number, ids);
         ids.iter().for_each(|seen| self.filter.insert(seen.id().short(seed), number, &live));
         self.chunks[(number - self.first) as usize] = Chunk { until, ids: ids.len() as u32 };
         (self.ids, self.until) = (self.ids + ids.len() as u32, self.until.max(until));
@@ -257,15 +253,7 @@ impl History {
         for number in own.into_iter().flatten().chain(told) {
             match self.found.get(&(id, number)) {
                 // The other entries of its write may have gone with an earlier chunk.
-                Some(Some(it)) if it.seen.until().has_come(self.horizon) => continue,
-                // Later releases repeat a chunk's last id in the next, so the one before may have it too.
-                Some(&Some(it)) if it.lacks_a_clue() => {
-                    verdict = match self.unread > 0 || matches!(verdict, Verdict::Open) {
-                        true => Verdict::Open,
-                        false => Verdict::Seen(self.seams.join(it, number)),
-                    };
-                    continue;
-                }
+                Some(Some(it)) if it.until().has_come(self.horizon) => continue,
                 Some(&Some(it)) => return Verdict::Seen(it),
                 Some(None) => {
                     if matches!(verdict, Verdict::New) && self.gone.contains(&number) {
@@ -285,11 +273,7 @@ impl History {
 
     /// The chunk in which a [check](Self::check) has found just this entry.
     pub fn chunk_of(&self, seen: Seen) -> Option<u64> {
-        self.found
-            .iter()
-            .filter(|it| it.1.is_some_and(|it| it.seen == seen))
-            .map(|((_, number), _)| *number)
-            .max()
+        self.found.iter().filter(|it| *it.1 == Some(seen)).map(|((_, number), _)| *number).max()
     }
 
     /// Forgets what reads have shown, once no write waits for it.
@@ -358,8 +342,8 @@ impl History {
         }
         if !sought.is_empty() {
             self.found.extend(sought.iter().map(|&id| ((id, number), None)));
-            let held = (0..ids.len()).filter(|&at| sought.contains(&ids[at].id()));
-            self.found.extend(held.map(|at| ((ids[at].id(), number), Some(Found::at(ids, at)))));
+            let held = ids.iter().filter(|seen| sought.contains(&seen.id()));
+            self.found.extend(held.map(|seen| ((seen.id(), number), Some(*seen))));
         }
     }
 

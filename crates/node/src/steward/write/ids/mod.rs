@@ -14,7 +14,6 @@ mod history;
 mod ration;
 mod recent;
 mod restoring;
-mod seams;
 mod search;
 
 use std::time::Duration;

@@ -1,14 +1,13 @@
 //! The ids in a key's own record, as one group of writes changes them.
 
 use hotshard_format::record::Record;
-use hotshard_format::seen::{Chunks, Found, Horizon, LossMark, Seen, Until};
+use hotshard_format::seen::{Chunks, Horizon, LossMark, Seen, Until};
 use hotshard_format::time::Uptime;
 use hotshard_format::write::IdDigest;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::gaps::STAND_IN;
-use super::seams::Seams;
 use super::{forgetting_time, lost_until};
 use crate::context::Context;
 
@@ -30,8 +29,6 @@ pub struct Recent {
     searches: usize,
     /// The ids that were found in chunks, and after many searches all the others too.
     table: FxHashMap<IdDigest, Seen>,
-    /// For the unclear ids that were found in chunks: what the key held before.
-    clues: FxHashMap<IdDigest, i64>,
 }
 
 fn stand_in(ctx: &Context) -> u64 {
@@ -89,7 +86,7 @@ impl Recent {
         let Some(place) = place else { return false };
         self.bytes[HEAD + place * size_of::<Seen>()..][..size_of::<Seen>()]
             .copy_from_slice(seen.as_bytes());
-        self.recall(Found::at(&[seen], 0));
+        self.recall(seen);
         true
     }
 
@@ -167,35 +164,8 @@ impl Recent {
     }
 
     /// Makes an id from a chunk known to [`Self::find`].
-    pub fn recall(&mut self, Found { seen, before, .. }: Found) {
+    pub fn recall(&mut self, seen: Seen) {
         self.table.insert(seen.id(), seen);
-        self.clues.extend(before.filter(|_| seen.is_unclear()).map(|it| (seen.id(), it)));
-    }
-
-    /// All that is known of an id that [`Self::find`] has given.
-    #[cold]
-    pub fn found(&self, seen: Seen) -> Found {
-        let place = self.list().iter().position(|it| *it == seen);
-        let listed = place.and_then(|place| Found::at(self.list(), place).before);
-        Found {
-            seen,
-            before: listed.or(self.clues.get(&seen.id()).copied()),
-            is_first: place == Some(0),
-        }
-    }
-
-    /// Whether the record's first id has its clue in the last chunk.
-    #[inline]
-    pub fn begins_unclear(&self) -> bool {
-        self.list().first().is_some_and(Seen::is_unclear)
-    }
-
-    /// Takes that clue, unless a chunk has the id itself.
-    #[inline]
-    pub fn join(&mut self, seams: &Seams) {
-        if self.begins_unclear() && self.found(self.list()[0]).lacks_a_clue() {
-            self.recall(seams.join(Found::at(self.list(), 0), self.chunks().numbers().end));
-        }
     }
 
     #[inline]

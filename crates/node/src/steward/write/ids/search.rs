@@ -4,14 +4,13 @@
 
 use std::ops::Range;
 
-use hotshard_format::seen::{Found, Horizon, Seen};
+use hotshard_format::seen::{Horizon, Seen};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::gaps::Gaps;
 use super::history::Verdict;
-use super::seams::Seams;
 
 /// The most chunks that are being read. It is far fewer than for a history, which is read only once:
 /// a busy key at the bound is searched again and again, and must leave the links to other keys.
@@ -22,14 +21,12 @@ pub struct Search {
     end: u64,
     unasked: Range<u64>,
     reading: FxHashSet<u64>,
-    /// Each with the chunk that it was found in.
-    sought: FxHashMap<IdDigest, Option<(Found, u64)>>,
+    sought: FxHashMap<IdDigest, Option<Seen>>,
     missing: usize,
     horizon: Horizon,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
     pub gaps: Gaps,
-    pub seams: Seams,
     pub used: Moment,
 }
 
@@ -49,14 +46,12 @@ impl Search {
             horizon,
             lost: false,
             gaps: Gaps::default(),
-            seams: Seams::default(),
             used: now,
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        (size_of::<Self>() + self.sought.capacity() * size_of::<(IdDigest, Option<(Found, u64)>)>())
-            as u64
+        (size_of::<Self>() + self.sought.capacity() * size_of::<(IdDigest, Option<Seen>)>()) as u64
     }
 
     /// Whether this is about the chunks that the key's record names.
@@ -89,14 +84,10 @@ impl Search {
         let before = self.missing;
         self.reading.remove(&number);
         self.lost |= ids.is_none();
-        let ids = ids.unwrap_or_default();
-        self.seams.read(number, ids);
-        for at in (0..ids.len()).filter(|&at| !ids[at].until().has_come(self.horizon)) {
-            if let Some(known) = self.sought.get_mut(&ids[at].id())
-                && known.is_none_or(|it| it.0.lacks_a_clue())
-            {
-                self.missing -=
-                    usize::from(!known.insert((Found::at(ids, at), number)).0.lacks_a_clue());
+        for seen in ids.unwrap_or_default().iter().filter(|it| !it.until().has_come(self.horizon)) {
+            if let Some(known @ None) = self.sought.get_mut(&seen.id()) {
+                *known = Some(*seen);
+                self.missing -= 1;
             }
         }
         self.missing < before || self.is_over()
@@ -104,10 +95,7 @@ impl Search {
 
     pub fn check(&self, id: IdDigest) -> Verdict {
         match self.sought.get(&id) {
-            Some(&Some((it, _))) if !it.lacks_a_clue() => Verdict::Seen(it),
-            Some(&Some((it, number))) if self.is_over() => {
-                Verdict::Seen(self.seams.join(it, number))
-            }
+            Some(&Some(seen)) => Verdict::Seen(seen),
             Some(None) if self.is_over() => Verdict::New,
             _ => Verdict::Open,
         }
