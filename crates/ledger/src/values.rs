@@ -6,23 +6,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use hotshard_client::{Entry, Kind, UnixMillis};
+use hotshard_client::{Kind, UnixMillis};
 use hotshard_control::{Era, Status};
 use hotshard_format::feed::{Group, Held};
 use hotshard_format::ids::MapVersion;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
 use crate::feed::{self, Blocks, Retention};
-use crate::rival::Own;
+use crate::sorter::Found;
 
 const FILE: &str = "values.db";
 const LOG: &str = "values.db-wal";
 /// The index of the log, which also has the readers' locks.
 const INDEX: &str = "values.db-shm";
 const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
+const SEEK: &str = "SELECT key, body FROM rows WHERE key >= ? ORDER BY key LIMIT 1";
 /// About the most memory that one fold takes.
 const FOLD_BYTES: usize = 256 << 20;
 /// No more is added to the log once a reader holds this much of it.
@@ -83,8 +84,7 @@ pub struct Row {
     pub time: UnixMillis,
     /// `None` if the key was deleted.
     pub value: Option<Value>,
-    #[serde(deserialize_with = "database::appended")]
-    pub own: Option<Box<Own>>,
+    // Release 0.5.0 appended a field, which is ignored. So a further one needs a new format.
 }
 
 impl Row {
@@ -95,9 +95,7 @@ impl Row {
 
     /// About what it takes in a hash table.
     fn room(&self) -> usize {
-        let room = |value: &Option<Value>| value.as_ref().map_or(0, |it| it.bytes.capacity());
-        let own = self.own.as_ref().map_or(0, |own| size_of::<Own>() + room(&own.value));
-        2 * size_of::<Self>() + room(&self.value) + own
+        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
     }
 }
 
@@ -116,11 +114,39 @@ pub struct Head {
 pub struct Values {
     database: Connection,
     pub head: Head,
-    /// The era of the feed's [rival](crate::rival), as of the last blocks that were read.
-    pub rivalled: Option<Stamp>,
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// The inode of the [`INDEX`] that it uses.
     index: Option<u64>,
+}
+
+/// A range of keys that have no rows, which spares new keys a search each while they come in order.
+#[derive(Default)]
+struct Vacancy {
+    after: Option<Vec<u8>>,
+    /// `None` if no row follows.
+    before: Option<Vec<u8>>,
+}
+
+impl Vacancy {
+    /// The body of the key's row, which the caller may then change.
+    fn find(&mut self, key: &[u8], seek: &mut Statement<'_>) -> Result<Option<Vec<u8>>> {
+        if let Some(after) = self.after.as_mut().filter(|after| ***after < *key)
+            && self.before.as_deref().is_none_or(|before| key < before)
+        {
+            key.clone_into(after);
+            return Ok(None);
+        }
+        let mut rows = seek.query([key])?;
+        let row = rows.next()?;
+        if let Some(row) = row
+            && row.get_ref(0)?.as_blob()? == key
+        {
+            self.after = None;
+            return Ok(Some(row.get(1)?));
+        }
+        (self.after, self.before) = (Some(key.into()), row.map(|row| row.get(0)).transpose()?);
+        Ok(None)
+    }
 }
 
 fn index_of(folder: &Path) -> Option<u64> {
@@ -168,8 +194,7 @@ impl Values {
         let head: Head = read_head(&database)?;
         ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
         ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
-        let rivalled = feed.rival.as_ref().map(|it| it.era);
-        Ok(Self { database, head, rivalled, folder: folder.into(), index: index_of(folder) })
+        Ok(Self { database, head, folder: folder.into(), index: index_of(folder) })
     }
 
     /// Whether a [snapshot](Self::snapshot) keeps the log from being reused, and that has grown long.
@@ -190,14 +215,13 @@ impl Values {
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
     pub fn unfolded(
-        &mut self,
+        &self,
         feed: &impl Blocks,
         most: usize,
     ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
         let (mut rows, mut bytes, mut next) =
             (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
-        let feed::Head { blocks, rival, .. } = feed.head()?;
-        self.rivalled = rival.map(|it| it.era);
+        let blocks = feed.head()?.blocks;
         while next < blocks.end && bytes < most {
             let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
             let (block, _) = feed.block(next)?.with_context(lacking)?;
@@ -207,19 +231,13 @@ impl Values {
                     match rows.get_mut(group.key) {
                         Some(row) => {
                             bytes -= row.room();
-                            let is_earlier = |era: &Stamp| !row.stamp.has_reached(*era);
-                            if let Some(era) = self.rivalled.filter(is_earlier) {
-                                let next = Row { stamp, time: page.time, value: None, own: None };
-                                *row = next.after(Some(row.clone()), Some(era));
-                            }
                             (row.stamp, row.time) = (stamp, page.time);
                             row.value = group.left.map(|held| Value::over(row.value.take(), held));
                             bytes += row.room();
                         }
                         None => {
                             let value = group.left.map(|held| Value::over(None, held));
-                            let own = Own::of_new(&group, self.rivalled);
-                            let row = Row { stamp, time: page.time, value, own };
+                            let row = Row { stamp, time: page.time, value };
                             bytes += group.key.len() + row.room();
                             rows.insert(group.key.into(), row);
                         }
@@ -233,8 +251,7 @@ impl Values {
 
     /// Folds in all blocks that there are now.
     pub fn fold(&mut self, feed: &impl Blocks) -> Result<()> {
-        let feed::Head { blocks, rival, .. } = feed.head()?;
-        self.rivalled = rival.map(|it| it.era);
+        let blocks = feed.head()?.blocks;
         while self.head.folded < blocks.end {
             let rows;
             (rows, self.head.folded) = self.unfolded(feed, FOLD_BYTES)?;
@@ -246,17 +263,15 @@ impl Values {
     /// Takes in what a scan has found. The feed has the last word on a key that it has named `since` its gap.
     pub fn merge(
         &mut self,
-        found: Vec<Entry>,
+        found: Vec<Found>,
         since: Stamp,
         (stamp, time): (Stamp, UnixMillis),
     ) -> Result<()> {
-        let found = found.into_iter().map(|Entry { key, kind, value, expires }| {
-            (key, Value { kind, bytes: value, expires })
-        });
+        let found = found.into_iter().map(|Found { key, value }| (key, value));
         self.edit(found, |old, value| match old.filter(|old| old.stamp.has_reached(since)) {
             Some(old) if old.stamp.has_reached(stamp) => Some(old),
             Some(old) => Some(Row { stamp, ..old }),
-            None => Some(Row { stamp, time, value: Some(value), own: None }),
+            None => Some(Row { stamp, time, value: Some(value) }),
         })
     }
 
@@ -271,8 +286,7 @@ impl Values {
         let mut old = Vec::new();
         self.each(|key, row| {
             let is_old = row.value.is_none() && retention.is_over(row.time, now);
-            let is_needed = since.is_some_and(|it| row.stamp.has_reached(it))
-                || row.keeps_a_value(self.rivalled);
+            let is_needed = since.is_some_and(|it| row.stamp.has_reached(it));
             old.extend((is_old && !is_needed).then(|| (key.to_vec(), ())));
             Ok(())
         })?;
@@ -289,14 +303,14 @@ impl Values {
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let edit = || -> Result<()> {
             let step = self.database.unchecked_transaction()?;
-            let mut select = self.database.prepare_cached("SELECT body FROM rows WHERE key = ?")?;
+            let mut seek = self.database.prepare_cached(SEEK)?;
+            let mut vacant = Vacancy::default();
             let mut replace = self.database.prepare_cached("REPLACE INTO rows VALUES (?, ?)")?;
             let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
             for (key, given) in keys {
-                let old: Option<Vec<u8>> = select.query_row([&key], |row| row.get(0)).optional()?;
+                let old = vacant.find(&key, &mut seek)?;
                 let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
-                let before = self.rivalled.and_then(|_| row.clone());
-                let new = change(row, given).map(|it| seal(&key, &it.after(before, self.rivalled)));
+                let new = change(row, given).map(|it| seal(&key, &it));
                 let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
                 self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
                 new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;
