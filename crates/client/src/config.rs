@@ -35,8 +35,6 @@ pub struct Config {
     pub remember_ids_for: Duration,
     /// The rack or zone in which this node runs, so that `status` can tell what its loss would take.
     pub rack: Option<crate::Rack>,
-    /// Has no effect, since a node works on one thread. It must be from 1 to [`Self::MOST_THREADS`].
-    pub threads: usize,
     /// Settings for unusual networks.
     pub tuning: Tuning,
 }
@@ -58,9 +56,6 @@ pub enum JoinError {
     /// The node's address is on loopback, and a coordinator is on another host.
     #[error(transparent)]
     Unreachable(#[from] Unreachable),
-    /// [`Config::threads`] is out of range.
-    #[error("a node has from 1 to {most} threads, not {0}", most = Config::MOST_THREADS)]
-    Threads(usize),
     /// The listener was refused or could not be bound.
     #[error(transparent)]
     Listen(#[from] ListenError),
@@ -70,9 +65,6 @@ pub enum JoinError {
 }
 
 impl Config {
-    /// The highest [`threads`](Self::threads).
-    pub const MOST_THREADS: usize = 8;
-
     /// The default of [`listen`](Self::listen), which leaves the choice to the node.
     pub const ANY_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
@@ -87,7 +79,6 @@ impl Config {
             no_shards: false,
             rack: None,
             remember_ids_for: crate::REMEMBER_IDS_FOR,
-            threads: std::thread::available_parallelism().map_or(1, usize::from).min(2),
             tuning: Tuning::default(),
         }
     }
@@ -96,9 +87,6 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), JoinError> {
         if self.coordinators.is_empty() {
             return Err(JoinError::NoCoordinators);
-        }
-        if !(1..=Self::MOST_THREADS).contains(&self.threads) {
-            return Err(JoinError::Threads(self.threads));
         }
         let mut addresses = self.coordinators.iter().chain(&self.advertise);
         if let Some(address) = addresses.find(|address| port_of(address).is_none()) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::Uptime;
-use hotshard_map::{Applicant, Proposal, Rack, Rules, Settings, Space};
+use hotshard_map::{Applicant, ClusterVersion, Proposal, Rack, Settings, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -18,25 +18,6 @@ pub struct Command {
     pub(crate) tag: u64,
     pub(crate) steps: Vec<Step>,
     pub(crate) hints: Hints,
-}
-
-impl Command {
-    /// Whether release 0.5.0 could not read it.
-    pub fn is_of_the_bridge(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step, Step::Bridge { .. } | Step::Unbridge))
-    }
-
-    /// As a release with that pool format would have had it. The simulator gets its former tables so.
-    pub fn with_pool_format(mut self, format: u16) -> Self {
-        for step in &mut self.steps {
-            if let Step::Create { settings: Settings { pool_format, .. }, .. }
-            | Step::Upgrade { pool_format } = step
-            {
-                *pool_format = format;
-            }
-        }
-        self
-    }
 }
 
 /// What only the leader knows, for the steps that give work to members. It guides choices among
@@ -127,10 +108,6 @@ pub(crate) enum Step {
         server: ServerId,
         turns: u64,
     },
-    /// Takes over a cluster of an older release. It comes before all that this release proposes.
-    Upgrade {
-        pool_format: u16,
-    },
     /// Gives a server the address at which it answers. A server that had `to` gets `from`.
     Readdress {
         server: ServerId,
@@ -164,8 +141,8 @@ pub(crate) enum Step {
     Ration(bool),
     /// Gives up the room of nodes that have been gone for long.
     KeepRoomFor(Crew),
-    /// From here on, steps have the meaning that this release gives them.
-    Adopt(Rules),
+    /// Raises the cluster's version.
+    Adopt(ClusterVersion),
     /// Says in which rack a server is.
     Label {
         incarnation: u64,
@@ -189,19 +166,9 @@ pub(crate) enum Step {
         evicted: Incarnation,
         avoid: Vec<ServerId>,
     },
-    /// Only in the logs of release 0.4.0. These keys have their ids back, if the era that began in this version goes on.
-    Restored(hotshard_format::feed::Selection, MapVersion),
     Restore(hotshard_map::RestoreStep),
     /// This evicted life will offer no index any more.
     NodeGone(Incarnation),
-    /// Ends the wait of each of these shards' tables that its ruling settles.
-    RuleOnTables(Vec<(ShardId, crate::Ruling)>),
     /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
     AwaitHolder(Incarnation, hotshard_map::Applicant),
-    /// Freezes the state for the next release, if it is clean. The servers up to this one show a clock.
-    Bridge {
-        last_server: ServerId,
-    },
-    /// The only step that a frozen state takes.
-    Unbridge,
 }

@@ -239,11 +239,6 @@ impl Control {
         }
     }
 
-    /// Only the leader has one.
-    pub fn outlook(&self, now: Now) -> Option<crate::Outlook> {
-        self.leader.as_ref().map(|leader| leader.outlook(self.shared.view(now)))
-    }
-
     pub fn status(&self, now: Now) -> Status {
         crate::overview::status(self.shared.view(now), self.leader.as_ref())
     }

@@ -1,12 +1,11 @@
 //! What passes between a [`Control`](crate::Control) and the code that drives it.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Rack, Tables, ToNode};
+use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
@@ -124,32 +123,9 @@ pub enum Probed {
     },
     /// Another cluster has claimed it.
     Foreign,
+    /// It is of release 0.2.0 or earlier.
+    Clockless,
     Unreachable,
-}
-
-/// What an operator has made of the tables of an earlier release.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Findings {
-    /// The shards whose disputed values are on disk.
-    pub disputed: Vec<ShardId>,
-    pub rulings: BTreeMap<ShardId, Ruling>,
-}
-
-/// What becomes of tables that [await acceptance](Tables::await_acceptance).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
-    /// There is one, which is served. Only the logs of release 0.5.0 have this.
-    Believed,
-    /// There are two, which the steward compares.
-    Compared,
-    /// Their values are on disk, and their keys become absent.
-    GivenUp,
-}
-
-impl Ruling {
-    pub(crate) fn settles(self, tables: &Tables) -> bool {
-        tables.await_acceptance() && (self != Self::Compared || tables.all_replicas().count() == 2)
-    }
 }
 
 /// An operator's wish. Repeat it, to whoever leads, until it is [`Progress::Done`].
@@ -169,10 +145,7 @@ pub enum Request {
     /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
     /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
     /// in the time that the operator has `waited` counts.
-    ///
-    /// It is also refused until the operator has `saved` the values of the [disputed](Refusal::Disputed) shards,
-    /// and has ruled on the [unchecked](Refusal::Unchecked) ones.
-    AcceptLoss { give_up_servers: bool, waited: Duration, saved: Findings },
+    AcceptLoss { give_up_servers: bool, waited: Duration },
     /// Done when every server that is up has answered in the time that the operator has `waited`.
     /// It changes nothing.
     ConfirmServers { waited: Duration },
@@ -184,10 +157,6 @@ pub enum Request {
     BeginDrain(ServerId),
     /// The second half. It never begins the drain again, and is refused once that has been called off.
     FinishDrain(ServerId),
-    /// Done when the state is frozen for the next release. The servers up to this one show a clock.
-    Bridge(ServerId),
-    /// Done when it is not.
-    Unbridge,
 }
 
 /// How far a [`Request`] has come.
@@ -255,19 +224,8 @@ pub enum Refusal {
          one back or add one, and drain it again"
     )]
     OpenWrites(u64),
-    #[error("{} shards have tables of an earlier release that differ, and the values in doubt are not saved", .0.len())]
-    Disputed(Vec<ShardId>),
     #[error("nodes that are out of reach may still hold the last index of some shards: {}", .0.join(", ").escape_debug())]
     MayHoldIndexes(Vec<String>),
     #[error("the drain was called off, as `hotshard add` does, so the server stays in the pool")]
     CalledOff,
-    #[error("{} shards have a last table or log of an earlier release, which has yet to be checked", .0.len())]
-    Unchecked(Vec<ShardId>),
-    #[error(
-        "{0} shards of an earlier release cannot be moved without a memory server that is down or gone; \
-         start it, or remove it and run `hotshard accept-loss`, and then drain again"
-    )]
-    StalledUpgrade(u64),
-    #[error("{}", crate::leader::bridge::FROZEN)]
-    Bridged,
 }

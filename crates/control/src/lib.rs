@@ -28,17 +28,11 @@ pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
 pub use io::{
-    Findings, Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request,
-    Ruling, Seed,
+    Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };
-pub use leader::bridge::Outlook;
 pub use roll::LINK_SILENCE;
 pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 6;
-/// The oldest version that is read.
-pub const OLDEST_STATE_FORMAT: u16 = 2;
-/// That of a state which is frozen for the next release.
-pub const BRIDGED_FORMAT: u16 = 7;
+pub const STATE_FORMAT: u16 = 8;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::time::LEASE;
-use hotshard_map::{Harms, Map, MemberState, Report, Space, Tables};
+use hotshard_map::{Harms, Map, MemberState, Report, Space};
 
 use crate::leader::Leader;
 use crate::state::{Homes, Kind};
@@ -92,10 +92,6 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     status.rack_advice = crate::racks::advice(&status, view, leader);
     status.survives_rack_loss = status.rack_advice.is_empty();
     status.warnings = warnings(&status);
-    if leader.is_some_and(|leader| leader.cleaner.conversions_lack_room(view)) {
-        let advice = "the upgraded tables would crowd the pool; add a memory server or delete keys";
-        status.warnings.push(advice.to_owned());
-    }
     status.warnings.extend(late_parts(&status, view));
     let away = map.feed.ledgers.values().filter(|ledger| !state.may_propose(ledger.node));
     let kept = away.map(|it| (&it.prefixes, "the pool keeps its changes only while it has room"));
@@ -196,9 +192,6 @@ fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
 }
 
 fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String> {
-    if view.state.is_bridged() {
-        return vec![crate::leader::bridge::FROZEN.to_owned()];
-    }
     let mut problems = Vec::new();
     if !status.formed {
         let lack = view.state.created().then(|| view.lacks_to_form()).flatten();
@@ -244,22 +237,11 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         let address = address.escape_debug();
         format!("node {address} is out of reach, and may hold the last index of some shards; bring it back without a restart, or run `hotshard accept-loss --give-up-down-servers`")
     }));
-    let shards_whose = |holds: fn(&Tables) -> bool| {
-        view.map.shards.iter().filter(|row| holds(&row.tables)).count() as u64
-    };
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
         (
             view.map.unwritten_shards().count() as u64,
             "shards take no writes until their first tables are set up",
-        ),
-        (
-            shards_whose(Tables::is_former),
-            "shards have tables that are still being upgraded; those need both their memory servers, so start any that is down, and add one if the pool is crowded",
-        ),
-        (
-            shards_whose(Tables::await_acceptance),
-            "shards have only one table of an earlier release left, or one replica of its log, so they are refused; `hotshard accept-loss` saves such a table's values to a file, for you to load",
         ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),
@@ -274,7 +256,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
         (
             view.map.shards_with_lost_slots().count() as u64,
-            "shards have a slot with no good replica; `hotshard accept-loss` deletes such slots, or in an upgrade takes them from the undamaged table, and saves the values in doubt",
+            "shards have a slot with no good replica; `hotshard accept-loss` deletes such slots",
         ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));

@@ -119,14 +119,6 @@ impl Connection {
             .ok_or_else(|| io::Error::other("it refused a verb"))
     }
 
-    /// Reads from a memory server's region.
-    pub async fn read(&mut self, offset: u64, length: u32) -> io::Result<Vec<u8>> {
-        self.send_verbs(&[Verb::Read { offset, length }]).await?;
-        let reply = self.receive_frame(1 + length as usize).await?;
-        let bytes = reply.strip_prefix(&[DONE]).filter(|it| it.len() == length as usize);
-        bytes.map(Vec::from).ok_or_else(|| io::Error::other("it refused a read"))
-    }
-
     async fn send_verbs(&mut self, verbs: &[Verb<'_>]) -> io::Result<()> {
         let mut request = Vec::new();
         let start = frame::begin(&mut request);

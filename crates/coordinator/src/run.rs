@@ -102,12 +102,6 @@ async fn serve(
         return Err(Error::NothingToVouchFor(config.data));
     }
     let roster = Roster::new(config.id, &config.coordinators);
-    let notes = log.notes();
-    for peer in roster.others() {
-        if let Some(address) = notes.former_move(&peer) {
-            roster.set_address(peer.id, address.clone());
-        }
-    }
     let seat = Seat::at(listener.local_addr()?);
     let shared = Arc::new(Shared {
         secret: config.secret.clone(),
@@ -125,7 +119,6 @@ async fn serve(
         era: era::Watch::default(),
         stamps: Default::default(),
         vouched: config.vouch.into(),
-        predates_claims: notes.cluster != 0 && notes.lineup.claims.is_empty(),
         log_is_void: Default::default(),
         draining: Default::default(),
         desk: events,
@@ -162,8 +155,8 @@ async fn take_part(
     queue: mpsc::Receiver<desk::Event>,
 ) -> Result<End, Error> {
     restart::ask_the_others(shared, &config.data, config.vouch).await?;
-    // Only now, so that the earlier release can start again on a folder whose coordinator never joined.
-    shared.log.raise_format(store::Format::LATEST).await?;
+    // Only now, so that the bridge can start again on a folder whose coordinator never joined.
+    shared.log.raise_format().await?;
     stamps::sweep(shared.seat, &config.data);
     let state = machine.state().clone();
     let network = Network::new(shared.clone());

@@ -84,13 +84,13 @@ pub fn is_heir(shared: &Shared) -> bool {
 }
 
 /// Whether the earlier runs cannot all be going on together, since one that counts this run is an heir,
-/// or the operator has vouched for it. Releases that made no claims need no server for a lease anyway.
+/// or the operator has vouched for it.
 pub fn one_remains(shared: &Shared) -> bool {
     let (roster, all) = (&shared.roster, restart::accounts(shared).1);
     let remains = |(id, it): &(u64, Account)| {
         roster.is_counted_by(it) && (it.vouched || lineup::is_heir(*id, it, &all))
     };
-    shared.predates_claims || all.iter().any(remains)
+    all.iter().any(remains)
 }
 
 /// Whether half of the servers have an era that no folder from before any of the claims has.

@@ -39,8 +39,6 @@ pub struct Shared {
     pub stamps: Stamps,
     /// The operator's word for the folder, which holds until this run has caught up and taken over.
     pub vouched: AtomicBool,
-    /// The folder was last used by a release that made no [claims](crate::seat).
-    pub predates_claims: bool,
     /// Its log is a fork that a better one has made void. See [`crate::takeover`].
     pub log_is_void: Notify,
     /// Held while a drain is decided.

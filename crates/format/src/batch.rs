@@ -12,7 +12,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use self::trailer::Packer;
 use crate::checksum::{Address, Checksums};
-use crate::former::FormerUpdate;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
 use crate::record::{Kind, Record, Role};
 use crate::slot::Slot;
@@ -56,6 +55,22 @@ pub struct Update {
     /// The slot's place in the table, which is the number of cells before it.
     pub position: u32,
     pub slot: Slot,
+}
+
+/// An [`Update`] as the logs of pool formats 1 to 3 have it. Its cell is the first 128 bits of a [`Slot`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerUpdate(ShardId, Epoch, u32, [u8; 16]);
+
+impl From<FormerUpdate> for Update {
+    fn from(FormerUpdate(shard, epoch, position, cell): FormerUpdate) -> Self {
+        /// Format 3 has a check above the version, and below the version of an empty slot a pattern.
+        const CHECK: u128 = 0xFF << 119;
+        const CONTENT: u128 = (1 << 84) - 1;
+        const EMPTY: u128 = 0xD_B6A5_C396_5AE1 << 32;
+        let bits = u128::from_le_bytes(cell);
+        let pattern = if bits & CONTENT == EMPTY { EMPTY } else { 0 };
+        Self { shard, epoch, position, slot: Slot::from_low_bits(bits & !(CHECK | pattern)) }
+    }
 }
 
 /// An outcome in pool format 1, which had no kinds.

@@ -8,11 +8,9 @@ pub mod encoding;
 pub mod feed;
 pub mod fields;
 pub mod footer;
-pub mod former;
 pub mod glob;
 pub mod ids;
 pub mod lateness;
-pub mod layout;
 pub mod lease;
 pub mod location;
 pub mod packed;
@@ -26,11 +24,6 @@ pub mod time;
 pub mod write;
 
 pub use slot::Fingerprint;
-
-/// The version of the slot, record and batch formats. The map records it.
-///
-/// Each format reads those before it. Their tables are converted shard by shard.
-pub const POOL_FORMAT: u16 = 5;
 
 /// The longest key.
 pub const MAX_KEY: usize = 4 << 10;

@@ -142,11 +142,6 @@ impl Slot {
         self.version() > other.version()
     }
 
-    /// Whether they differ in nothing but their versions and proofs.
-    pub fn says_the_same(self, other: Self) -> bool {
-        self.with(LOW_VERSION, 0).low_bits() == other.with(LOW_VERSION, 0).low_bits()
-    }
-
     #[inline]
     pub(crate) fn with_proof(self, proof: KeyProof, is_hash: bool) -> Self {
         let proven = proof.0.get() << PROOF_AT | u64::from(is_hash) << HASH_AT;

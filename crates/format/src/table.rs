@@ -12,6 +12,8 @@
 //! Slots never move, and nothing marks a home that has overflowed. So a key is absent only if none of
 //! its three buckets has it. The tag alone picks them, so a table can be rebuilt without reading any key.
 
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
@@ -48,7 +50,7 @@ impl Geometry {
     }
 
     #[inline]
-    pub(crate) fn overflows(self) -> u32 {
+    fn overflows(self) -> u32 {
         self.buckets.div_ceil(OVERFLOW_SHARE)
     }
 
@@ -62,11 +64,63 @@ impl Geometry {
     pub fn overflow(self, tag: u32) -> [u32; 2] {
         two_of(tag, self.overflows()).map(|nth| self.homes() + nth)
     }
+
+    /// The tag's home, unless the table has only one bucket, and its overflow buckets.
+    #[inline]
+    pub fn choices(self, tag: u32) -> (Option<u32>, [u32; 2]) {
+        ((self.buckets > 1).then(|| self.home(tag)), self.overflow(tag))
+    }
+
+    /// Each bucket that the tag may sit in, once.
+    #[inline]
+    pub fn buckets_of(self, tag: u32) -> impl Iterator<Item = u32> + Clone {
+        let (home, [first, second]) = self.choices(tag);
+        [home, Some(first), (second != first).then_some(second)].into_iter().flatten()
+    }
+
+    /// What takes the place of a slot that is damaged beyond repair, with no version yet. It has the first
+    /// tag of its bucket, but any key that may sit there may have been its key.
+    pub fn lost_at(self, position: u32) -> Slot {
+        let bucket = bucket_of(position);
+        let (nth, range) = match bucket.checked_sub(self.homes()) {
+            Some(nth) => (nth, self.overflows()),
+            None => (bucket, self.homes()),
+        };
+        Slot::lost_with(((u64::from(nth) << 32).div_ceil(range.into()) as u32).max(1))
+    }
+}
+
+/// Where a position's cell begins in its table.
+#[inline]
+pub fn offset_of(position: u32) -> u64 {
+    u64::from(position) * CELL_BYTES as u64
+}
+
+#[inline]
+pub fn bucket_of(position: u32) -> u32 {
+    position / BUCKET_CELLS as u32
+}
+
+#[inline]
+pub fn positions_in(buckets: Range<u32>) -> Range<u32> {
+    buckets.start * BUCKET_CELLS as u32..buckets.end * BUCKET_CELLS as u32
+}
+
+/// The cells in a part of a table.
+#[inline]
+pub fn cells_in(bytes: &[u8]) -> impl Iterator<Item = Cell> {
+    bytes.as_chunks().0.iter().copied()
+}
+
+/// The cell that a swap has found.
+#[inline]
+pub fn as_cell(bytes: &[u8]) -> Cell {
+    bytes.try_into().expect("a swap's result is as long as what it expected")
 }
 
 /// Two numbers below `range`, which differ unless it is one. The first rises with the tag.
 #[inline]
-pub(crate) fn two_of(tag: u32, range: u32) -> [u32; 2] {
+fn two_of(tag: u32, range: u32) -> [u32; 2] {
     let first = scale(tag, range);
     let second = first + 1 + scale(tag.wrapping_mul(0x9E37_79B1), range - 1);
     [first, if second >= range { second - range } else { second }]
@@ -108,6 +162,12 @@ impl Checks {
         cell[..SLOT_BYTES].copy_from_slice(&slot);
         cell[SLOT_BYTES..].copy_from_slice(&self.of(position, &slot));
         cell
+    }
+
+    /// The cells for slots that follow each other, as a table has them.
+    pub fn encode(self, first: u32, slots: impl IntoIterator<Item = Slot>) -> Vec<u8> {
+        let cells = (first..).zip(slots).map(|(position, slot)| self.cell(position, slot));
+        Vec::from_iter(cells).into_flattened()
     }
 
     /// The cell's slot, if it passes its check.
@@ -194,6 +254,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_lost_slot_is_found_by_its_own_tag(place: u32, buckets in prop_oneof![1u32..30, 1u32..=1 << 22]) {
+            let (geometry, position) = (Geometry { buckets }, place % positions_in(0..buckets).end);
+            let slot = geometry.lost_at(position);
+            prop_assert!(slot.is_lost() && !slot.is_visible());
+            prop_assert!(geometry.buckets_of(slot.tag()).any(|it| it == bucket_of(position)));
+        }
+
         #[test]
         fn a_cell_passes_only_where_it_was_made_for(bytes: [u8; SLOT_BYTES], position in 0u32..1 << 25, noise: Cell) {
             for slot in [Slot::from_bytes(bytes), Slot::UNUSED] {

@@ -3,18 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use hotshard_format::batch::{Entry, Stored};
+use hotshard_format::batch::{Entry, FormerUpdate, Stored, Update};
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::fields::FieldsBuf;
 use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::{MapVersion, SegmentId};
-use hotshard_format::layout::Layout;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::{Chunks, IdUse, Seen};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::UnixMillis;
-use hotshard_format::write::WriteId;
-use hotshard_format::{BUCKET_BYTES, Fingerprint, MIN_SEGMENT_BYTES};
+use hotshard_format::write::{Error, WriteId};
+use hotshard_format::{Fingerprint, MIN_SEGMENT_BYTES};
 
 const TABLE: &[u8] = include_bytes!("fixtures/format-3.table");
 const SEGMENT: &[u8] = include_bytes!("fixtures/format-3.segment");
@@ -23,9 +22,9 @@ const START: Address = Address { segment: SegmentId(0), born: MapVersion(5), off
 
 /// The used slots, by position.
 fn slots() -> BTreeMap<u32, Slot> {
-    let layout = Layout { buckets: (TABLE.len() as u64 / BUCKET_BYTES) as u32, checks: None };
-    let all =
-        (0..).zip(layout.cells(TABLE)).map(|(at, cell)| (at, layout.sound(at, &cell).unwrap()));
+    // An update has a cell just as the table does.
+    let slot = |cell: &[u8]| postcard::from_bytes::<FormerUpdate>(&[&[0; 3], cell].concat());
+    let all = (0..).zip(TABLE.chunks(16).map(|cell| Update::from(slot(cell).unwrap()).slot));
     all.filter(|(_, slot)| !slot.is_empty()).collect()
 }
 
@@ -47,10 +46,10 @@ fn its_slots_lead_to_the_records_that_were_written() {
     let fields = records["profile"].content().fields().unwrap();
     assert_eq!(fields.as_bytes(), FieldsBuf::from_iter([("age", "31")]).into_bytes());
     assert_eq!((records["budget"].value, records["buried"].role), (&b"900"[..], Role::Tombstone));
-    for (key, used, reply) in [("budget", IdUse::Spend, 900), ("buried", IdUse::Add, 7)] {
+    for (key, used) in [("budget", IdUse::Spend), ("buried", IdUse::Add)] {
         let [seen] = Seen::all_in(&records[key].ids[size_of::<Chunks>()..]) else { panic!() };
         assert_eq!(seen.id(), WriteId::new("auction").unwrap().digest());
-        assert_eq!(seen.reply_to(used).map(|it| (it.applied, it.number)), Ok((true, reply)));
+        assert_eq!(seen.reply_to(used), Err(Error::IdUnclear));
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use hotshard_format::former::FIRST_WITH_CHECKS;
 use hotshard_format::ids::{Epoch, Incarnation, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -78,15 +77,9 @@ impl Map {
         self.bequests().filter_map(move |(id, bequest)| (bequest.giver == giver).then_some(id))
     }
 
-    /// Whether a steward could load the index from these tables. Earlier releases believed any one.
+    /// Whether a steward could load the index from these tables.
     pub fn can_load(&self, tables: &Tables) -> bool {
         tables.replicas.iter().any(|it| self.servers.get(&it.server).is_some_and(|row| row.up))
-            && (tables.suffice() || self.settings.pool_format < FIRST_WITH_CHECKS)
-    }
-
-    /// Whether these tables come from an earlier release, and wait for a server or an operator.
-    pub fn refuses(&self, tables: &Tables) -> bool {
-        (tables.is_former() || tables.is_doubted) && !(self.can_load(tables) || tables.are_lost())
     }
 
     /// The giver from which the shard's steward is to load its index, if it has to.

@@ -22,14 +22,8 @@ impl Mark {
     pub fn harm(self) -> (Harm, Option<Place>) {
         match self {
             // A flawed segment lacks a replica until it is repaired, and its row shows that.
-            Self::Unwritten(_) | Self::Uncleaned | Self::Flawed(_) | Self::FalseFloor(..) => {
-                (Harm::None, None)
-            }
-            Self::Footerless(_) => (Harm::AtRisk, None),
-            Self::Unchecked(id)
-            | Self::Doubtful(id)
-            | Self::Bequeathed(id, _)
-            | Self::Blamed(id, _) => (Harm::AtRisk, Some(Place::Tables(id))),
+            Self::Unwritten(_) | Self::Flawed(_) | Self::FalseFloor(..) => (Harm::None, None),
+            Self::Doubtful(id) | Self::Bequeathed(id, _) => (Harm::AtRisk, Some(Place::Tables(id))),
             Self::Unsettled(id) | Self::Stranded(id, _) => {
                 (Harm::Unreachable, Some(Place::Tables(id)))
             }
@@ -86,7 +80,7 @@ impl Map {
         match place {
             Place::Segment(id) => self.segment(id).map_or(Harm::None, |row| of(&row.replicas)),
             Place::Tables(id) => match &self.shards[id.index()].tables {
-                tables if tables.are_lost() || tables.await_acceptance() => Harm::Lost,
+                tables if tables.are_lost() => Harm::Lost,
                 tables if !self.can_load(tables) => Harm::Unreachable,
                 tables => of(&tables.replicas),
             },

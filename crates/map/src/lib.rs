@@ -19,7 +19,7 @@ mod restores;
 mod rows;
 mod stubs;
 mod twin;
-mod upgrade;
+mod version;
 mod watermark;
 
 pub use bequest::{Bequest, BequestKind, Stranded};
@@ -43,5 +43,5 @@ pub use restores::{Guard, RestoreStep, Restores, Run};
 pub use rows::*;
 pub use stubs::{StubChange, Stubs};
 pub use twin::Twin;
-pub use upgrade::Rules;
+pub use version::ClusterVersion;
 pub use watermark::{Post, Watermarks};

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
-use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
+use hotshard_format::table::Checks;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{Circles, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard, Twin};
+use crate::{
+    Circles, ClusterVersion, InPlace, Mark, Member, Recovery, Segment, Server, Shard, Twin,
+};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +21,6 @@ pub struct Settings {
     pub cluster: u64,
     /// Random, and never shown to clients. It keys the hash of keys and every checksum.
     pub seed: u64,
-    /// [`hotshard_format::POOL_FORMAT`] of the newest release that has run the cluster.
-    pub pool_format: u16,
     pub shards: u32,
     pub segment_bytes: u32,
     /// The size of each shard's first table.
@@ -73,7 +73,7 @@ pub struct Globals {
     /// The cleaning round in progress, named by the version that began it. Its victims are marked
     /// in that version, and none is added later.
     pub round: Option<MapVersion>,
-    pub rules: Rules,
+    pub cluster_version: ClusterVersion,
     /// Only the room is left that freeing room needs. No record may be logged but in place of one in a victim.
     pub scarce: bool,
 }
@@ -114,7 +114,7 @@ pub struct Map {
     /// The shards that have no key left which expires by that time. With the last one, it is forgotten.
     pub reaped: BTreeSet<ShardId>,
     /// The unsealed and kept segments whose replicas were both given a footer. Any other has no batch that
-    /// counts, unless an older release wrote it.
+    /// counts.
     pub footed: BTreeSet<SegmentId>,
     pub twins: BTreeMap<SegmentId, Twin>,
     pub feed: crate::Feed,
@@ -265,10 +265,10 @@ impl Map {
         (0..).map(SegmentId).zip(&self.segments).filter_map(|(id, row)| Some((id, row.as_ref()?)))
     }
 
-    /// How the shard's tables store their slots.
+    /// What makes and checks the cells of the shard's tables.
     #[inline]
-    pub fn layout(&self, id: ShardId) -> Layout {
-        self.shards[id.index()].tables.layout(self.settings.seed, id)
+    pub fn checks(&self, id: ShardId) -> Checks {
+        self.shards[id.index()].tables.checks(self.settings.seed, id)
     }
 
     /// Every shard, with its id.

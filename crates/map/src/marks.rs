@@ -1,15 +1,13 @@
 //! What is known to be amiss inside tables and segments.
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bequest, Map, Rules, Shard, Stranded};
+use crate::{Bequest, Map, Stranded};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
-    /// Pool format 3 set it on the tables that it took over. The upgrade to format 4 clears it.
-    Unchecked(ShardId),
-    /// A slot is damaged beyond repair in all of the shard's tables, or nothing can say which former table has it right.
+    /// A slot is damaged beyond repair in all of the shard's tables.
     LostSlots(ShardId),
     /// A record in the segment has no good replica.
     LostRecords(SegmentId),
@@ -24,16 +22,9 @@ pub enum Mark {
     Unsettled(ShardId),
     /// A former steward still has the whole index of the shard.
     Bequeathed(ShardId, Bequest),
-    /// The node ran pool format 1 or 2, so zeros over the end of its log pass for that end. Its recovery has to
-    /// read both replicas.
-    Footerless(Incarnation),
     /// A copier could not show that it had all of the segment. Only stewards know which of its records
     /// matter, so it is repaired by cleaning.
     Flawed(SegmentId),
-    /// Former tables are left and no segment has ever been cleaned, so the logs have every change of their slots.
-    Uncleaned,
-    /// The shard's former table on this server has shown damage. It lasts as long as [`Self::LostSlots`].
-    Blamed(ShardId, ServerId),
     /// No table of the shard can be loaded, and an evicted node that may still run had its index.
     Stranded(ShardId, Stranded),
     /// The server's floor word had this value before the map had that version, so it was damaged. Nobody relies
@@ -64,26 +55,6 @@ impl Map {
     pub fn unwritten_shards(&self) -> impl Iterator<Item = ShardId> {
         let from = self.marks.range(Mark::Unwritten(ShardId(0))..);
         from.map_while(|mark| if let Mark::Unwritten(id) = *mark { Some(id) } else { None })
-    }
-
-    /// Who tells a cleaning round that the shard is clean. A footerless log may wait long for a server, so
-    /// its recoverer stands in for the steward.
-    pub fn cleaner_of(&self, shard: &Shard) -> Incarnation {
-        let steward = shard.placement.steward;
-        let recoverer = self.recoveries.get(&steward).and_then(|row| row.recoverer);
-        let stands_in = self.is_marked(Mark::Footerless(steward)) && !self.before(Rules::V0_5);
-        recoverer.filter(|_| stands_in).unwrap_or(steward)
-    }
-
-    /// Whether this node's log has no footers, and its recovery has yet to read it.
-    pub fn awaits_footerless_log(&self, evicted: Incarnation) -> bool {
-        self.recoveries.get(&evicted).is_some_and(|row| row.tail.is_none())
-            && self.is_marked(Mark::Footerless(evicted))
-    }
-
-    /// Whether it may be that nobody can tell which records the shard has.
-    pub fn hides_records(&self, shard: &Shard) -> bool {
-        self.refuses(&shard.tables) || self.awaits_footerless_log(shard.placement.steward)
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

@@ -235,8 +235,6 @@ pub struct Survey {
     pub live: Vec<(SegmentId, u32)>,
     /// As in [`ToCoordinator::Grown`]. The walk has seen that growth, which would count twice if it were told later.
     pub grown: i64,
-    /// These shards [cannot be counted](crate::Map::hides_records), so all that they may have is taken as live.
-    pub is_guess: bool,
 }
 
 impl Survey {

@@ -55,15 +55,6 @@ pub enum Proposal {
         epoch: Epoch,
         buckets: u32,
     },
-    /// Ends the epoch of a frozen and flushed shard. If the epoch matches it always rises, even if
-    /// the placement or the draft (named by its birth) can no longer be had: that is what lets the
-    /// steward unfreeze. A draft that is not adopted is dropped.
-    Reshape {
-        shard: ShardId,
-        epoch: Epoch,
-        placement: Placement,
-        adopt: Option<MapVersion>,
-    },
     /// No table of these shards points at a victim of this round, or ever will again.
     Cleaned {
         round: MapVersion,
@@ -82,13 +73,6 @@ pub enum Proposal {
         attempt: u32,
         segments: u32,
         avoid: Vec<ServerId>,
-    },
-    /// From the recoverer, in this attempt: decides the tail, unless one is decided. It lies in `room`,
-    /// or else in the evicted node's open segments, which are then pinned.
-    Decide {
-        evicted: Incarnation,
-        attempt: u32,
-        tail: Tail,
     },
     /// The decided tail is in all mapped tables. Once the evicted node is
     /// [out of sight](crate::Map::is_out_of_sight), this seals its segments and deals its shards out under
@@ -189,14 +173,6 @@ pub enum Proposal {
         segments: Vec<(SegmentId, MapVersion)>,
         is_urgent: bool,
     },
-    /// Like [`Self::Reshape`], from a steward that has the whole index in memory. If the shard moves, the map
-    /// shows a [`Bequest`](crate::Bequest). That is a sole one unless the map and the steward both see a table.
-    Bequeath {
-        shard: ShardId,
-        epoch: Epoch,
-        placement: Placement,
-        sees_table: bool,
-    },
     /// The member has the index with which the steward of this epoch began. If the epoch matches and the
     /// shard has no bequest, it gets a late one.
     Offer {
@@ -212,13 +188,16 @@ pub enum Proposal {
     Rack(crate::Rack),
     /// Floor words at or above this version [shut all circles](crate::Map::shuts_all_circles).
     Floor(MapVersion),
-    /// A [`Self::Reshape`], or with `sees_table` a [`Self::Bequeath`], that also raises the shard's
-    /// [start](crate::Shard::start). Without that, they do only for shards that have tables of a former format.
+    /// Ends the epoch of a frozen and flushed shard, and raises its [start](crate::Shard::start). If the epoch
+    /// matches it always rises, even if the placement or the draft (named by its birth) can no longer be had: that
+    /// is what lets the steward unfreeze. A draft that is not adopted is dropped.
     EndEpoch {
         shard: ShardId,
         epoch: Epoch,
         placement: Placement,
         adopt: Option<MapVersion>,
+        /// From a steward that has the whole index in memory. If the shard moves, the map then shows a
+        /// [`Bequest`](crate::Bequest), which is a sole one unless the map and the steward both see a table.
         sees_table: Option<bool>,
         start: u64,
         /// Where the steward's feed stood once the shard was flushed.
@@ -235,7 +214,8 @@ pub enum Proposal {
         segment: SegmentId,
         begun: MapVersion,
     },
-    /// A [`Self::Decide`] that also tells the ledgers where the evicted node's feed ends.
+    /// From the recoverer, in this attempt: decides the tail, unless one is decided, and tells the ledgers where the
+    /// evicted node's feed ends. The tail lies in `room`, or else in that node's open segments, which are then pinned.
     EndLog {
         evicted: Incarnation,
         attempt: u32,
@@ -254,17 +234,9 @@ pub enum Proposal {
         shards: Vec<ShardId>,
         victims: Vec<SegmentId>,
     },
-    /// From the steward: sets a [mark](crate::Mark::Blamed), if the epoch matches and the shard has lost slots.
-    Blame {
-        shard: ShardId,
-        epoch: Epoch,
-        server: ServerId,
-    },
     /// Sets a [mark](crate::Mark::FalseFloor), unless the map has reached that version.
     FalseFloor {
         server: ServerId,
         word: MapVersion,
     },
-    /// The shard has too many keys for a table of today's format. It is news for the leader, and is not logged.
-    Unconvertible(ShardId),
 }

@@ -5,11 +5,10 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId,
 };
-use hotshard_format::layout::{Layout, Shape};
-use hotshard_format::table::Checks;
+use hotshard_format::table::{Checks, Geometry};
 use serde::{Deserialize, Serialize};
 
-use crate::{Applicant, Berth, Map, Rack, Rules};
+use crate::{Applicant, Berth, Rack};
 
 /// A steward takes 24 bytes for a used slot, 8 for one that was emptied and about 6 more for each bucket. A
 /// table grows when it has about five keys for each bucket of eight.
@@ -82,12 +81,7 @@ pub struct Tables {
     /// The replicas that fell behind. With `replicas` they are at most two, on different servers.
     pub stale: Vec<Stale>,
     /// What their checks are bound to. It is `born`, unless a repair has kept one of the tables before.
-    /// Tables of a [former](hotshard_format::former) pool format have none.
-    pub generation: Option<MapVersion>,
-    /// An operator has accepted that the last table of a former format is believed alone.
-    pub is_accepted: bool,
-    /// They may lack the last changes of a [footerless](crate::Mark::Footerless) log that had one replica left.
-    pub is_doubted: bool,
+    pub generation: MapVersion,
 }
 
 /// A table whose server went down. Nobody reads it, and what it misses goes to the log instead.
@@ -128,43 +122,18 @@ impl Writers {
 
 impl Tables {
     pub fn new(born: MapVersion, buckets: u32, replicas: impl IntoIterator<Item = Extent>) -> Self {
-        let (replicas, generation) = (replicas.into_iter().collect(), Some(born));
-        Self {
-            born,
-            buckets,
-            replicas,
-            stale: Vec::new(),
-            generation,
-            is_accepted: false,
-            is_doubted: false,
-        }
+        let replicas = replicas.into_iter().collect();
+        Self { born, buckets, replicas, stale: Vec::new(), generation: born }
     }
 
     #[inline]
-    pub fn shape(&self) -> Shape {
-        Shape { buckets: self.buckets, is_former: self.is_former() }
+    pub fn geometry(&self) -> Geometry {
+        Geometry { buckets: self.buckets }
     }
 
     #[inline]
-    pub fn layout(&self, seed: u64, shard: ShardId) -> Layout {
-        let checks = self.generation.map(|generation| Checks::new(seed, shard, generation));
-        Layout { buckets: self.buckets, checks }
-    }
-
-    #[inline]
-    pub fn is_former(&self) -> bool {
-        self.generation.is_none()
-    }
-
-    /// Whether the current replicas are enough to load the index from. It takes two of a former format.
-    pub fn suffice(&self) -> bool {
-        self.replicas.len() > usize::from(self.is_former() && !self.is_accepted) && !self.is_doubted
-    }
-
-    /// Whether all that is left is one table of a former format, or came from one replica of such a log, which nothing can check.
-    pub fn await_acceptance(&self) -> bool {
-        self.is_former() && !self.is_accepted && self.all_replicas().count() == 1
-            || self.is_doubted && !self.are_lost()
+    pub fn checks(&self, seed: u64, shard: ShardId) -> Checks {
+        Checks::new(seed, shard, self.generation)
     }
 
     /// The current replicas, and then the stale ones.
@@ -188,8 +157,7 @@ impl Tables {
 
     /// About the most memory that a steward takes for their index.
     pub fn index_bytes(&self) -> u64 {
-        u64::from(self.buckets)
-            * if self.is_former() { BUCKET_BYTES } else { INDEX_BYTES_PER_BUCKET }
+        u64::from(self.buckets) * INDEX_BYTES_PER_BUCKET
     }
 }
 
@@ -221,7 +189,6 @@ pub struct Shard {
     /// until that is settled or it says that it has let go, so until then no write may begin.
     pub handed_over: MapVersion,
     /// Every change from before this epoch has at most this version, and every later one a higher version.
-    /// Tables of a former format do not keep to that.
     pub start: u64,
 }
 
@@ -233,11 +200,9 @@ impl Shard {
 
 impl Shard {
     /// Takes out the current table on this server. With none left for readers, the shard turns owned.
-    pub fn unmap_table(&mut self, server: ServerId, map: &Map) -> Option<Extent> {
+    pub fn unmap_table(&mut self, server: ServerId) -> Option<Extent> {
         let at = self.tables.replicas.iter().position(|replica| replica.server == server)?;
-        // Up to release 0.3.0 they read only the primary.
-        self.placement.owned |=
-            self.tables.replicas.len() == 1 || at == 0 && map.before(Rules::V0_4);
+        self.placement.owned |= self.tables.replicas.len() == 1;
         Some(self.tables.replicas.remove(at))
     }
 }

@@ -11,7 +11,7 @@ use hotshard_format::ids::{SegmentId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::map::set;
-use crate::{Extent, Map, Mark, Rules};
+use crate::{Extent, Map, Mark};
 
 /// A segment's first stub has one part in this many of its size. If that is too little, the copier says so.
 const FIRST_SHARE: u32 = 256;
@@ -63,9 +63,7 @@ impl Map {
     /// The length that the segment's extents need, as far as is known. A stub must save half.
     pub fn needed_bytes(&self, id: SegmentId) -> u32 {
         let whole = self.settings.segment_bytes;
-        let may_shrink = self.feed.retained.contains_key(&id)
-            && !self.is_marked(Mark::Flawed(id))
-            && !self.before(Rules::V0_5);
+        let may_shrink = self.feed.retained.contains_key(&id) && !self.is_marked(Mark::Flawed(id));
         let end = self.feed.stubs.end(id).map(|end| end.min(whole) + FOOTER as u32);
         // Tables are cut from the same holes, and need their alignment.
         let stub = end.unwrap_or(whole / FIRST_SHARE).next_multiple_of(BUCKET_BYTES as u32);

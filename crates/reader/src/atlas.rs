@@ -16,7 +16,6 @@ pub(crate) struct Row {
     /// Its low bits.
     pub epoch: u32,
     pub checks: Checks,
-    /// Zero for the tables of a former format, which no reader takes.
     buckets: u32,
     servers: [ServerId; 2],
     offsets: [u64; 2],
@@ -34,17 +33,16 @@ impl Row {
             is_owned: shard.placement.owned,
             start: shard.start,
             epoch: shard.epoch.0 as u32,
-            checks: Checks::new(map.settings.seed, id, tables.generation.unwrap_or_default()),
-            buckets: if tables.is_former() { 0 } else { tables.buckets },
+            checks: map.checks(id),
+            buckets: tables.buckets,
             servers: replicas.map(|it| it.server),
             offsets: replicas.map(|it| it.offset),
         }
     }
 
-    /// `None` for the tables of a former format.
     #[inline(always)]
-    pub fn geometry(&self) -> Option<Geometry> {
-        (self.buckets > 0).then_some(Geometry { buckets: self.buckets })
+    pub fn geometry(&self) -> Geometry {
+        Geometry { buckets: self.buckets }
     }
 
     /// The current tables. One that is missing is [`NOWHERE`].

@@ -154,7 +154,7 @@ impl Spills {
         row: &Row,
         parcels: &mut Parcels,
     ) -> Option<u32> {
-        let (sweep, geometry) = (&mut self.sweeps[shard.index()], row.geometry()?);
+        let (sweep, geometry) = (&mut self.sweeps[shard.index()], row.geometry());
         let (first, asks) = (geometry.homes() + sweep.done?, row.is_owned && !sweep.shuns_owner);
         if first == geometry.homes() {
             sweep.surprises = (geometry.buckets - first) / BUCKETS_FOR_SURPRISE;

@@ -11,11 +11,9 @@ use crate::atlas::Row;
 pub struct Version(pub u64);
 
 impl Version {
-    /// Each slot of a former pool format counts for itself, and a key may change its slot.
     #[inline]
     pub(crate) fn of(slot: Slot, row: &Row) -> Self {
-        let bits = u64::from(row.epoch) << Slot::VERSION_BITS | slot.version();
-        row.geometry().map_or(Self::default(), |_| Self(bits))
+        Self(u64::from(row.epoch) << Slot::VERSION_BITS | slot.version())
     }
 
     /// The later of the two, if that can be told.

@@ -19,7 +19,7 @@ impl Role {
     pub const fn link_version(self) -> u16 {
         match self {
             Self::MemoryServer => 1,
-            Self::Node | Self::Coordinator | Self::Admin => 5,
+            Self::Node | Self::Coordinator | Self::Admin => 6,
         }
     }
 }

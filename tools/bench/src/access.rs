@@ -87,11 +87,6 @@ impl Access {
             return Ok(());
         }
         ensure!(self.coordinators.is_empty(), "--coordinators is for the library; use --addresses");
-        let starts_nodes = self.via == Via::Redis && !self.is_given();
-        ensure!(
-            starts_nodes || self.threads.is_none(),
-            "--threads is for the benchmark's own nodes"
-        );
         ensure!(self.caller.is_none(), "--caller is for the library");
         ensure!(
             !self.no_copies && !self.unbatched_invalidations && self.route == LookupRoute::Auto,
@@ -130,7 +125,6 @@ impl Access {
             memory_budget: self.node_memory(dataset, 1.0 / f64::from(dataset.generators)),
             most_prefaulted: sizes::most_prefaulted(dataset),
             no_shards: false,
-            threads: self.threads,
             no_copies: self.no_copies,
             route: self.route,
             unbatched_invalidations: self.unbatched_invalidations,

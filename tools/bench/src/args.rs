@@ -187,9 +187,6 @@ pub struct Access {
     /// Memory budget of each node [default: its share of 20% of the data]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     pub node_memory: Option<u64>,
-    /// Has no effect: a node works on one thread
-    #[arg(long, value_name = "N")]
-    pub threads: Option<usize>,
     /// How to call the library [default: drive on a single core, else pipeline]
     #[arg(long, value_enum)]
     pub caller: Option<Caller>,

@@ -246,12 +246,7 @@ impl World {
     fn shards_lacking_records(&self) -> BTreeSet<ShardId> {
         let is_damaged = self.tally.counts.contains_key("logs damaged");
         let damaged = if is_damaged { self.shards_lacking_a_key() } else { Vec::new() };
-        let unaccepted = self.map().all_shards().filter(|(_, row)| row.tables.await_acceptance());
-        unaccepted
-            .map(|(id, _)| id)
-            .chain(damaged)
-            .chain(self.shards_awaiting_a_replica())
-            .collect()
+        damaged.into_iter().chain(self.shards_awaiting_a_replica()).collect()
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {

@@ -46,8 +46,6 @@ pub struct Excuses {
     troubles: Vec<(Trouble, Nanos, Nanos)>,
     /// The times in which the map rationed ids.
     rations: Vec<(Nanos, Nanos)>,
-    /// The times in which a shard's former table had no other to be compared with.
-    lone_tables: ShardTimes,
     /// The times in which a shard had a loss that only an operator can accept.
     unaccepted: ShardTimes,
     wall_steps: Vec<(Host, i64)>,
@@ -61,7 +59,7 @@ pub struct Excuses {
     pub replicas_lost: bool,
     /// Some keys stay refused for the rest of the run: by that, or for want of an operator.
     pub data_lost: bool,
-    /// An operator is to accept what an upgrade cannot check.
+    /// An operator is to accept a loss.
     pub has_operator: bool,
 }
 
@@ -99,10 +97,6 @@ impl Excuses {
         follow(&mut self.rations, are, now);
     }
 
-    pub fn former_table_is_alone(&mut self, shard: ShardId, is: bool, now: Nanos) {
-        follow(self.lone_tables.entry(shard).or_default(), is, now);
-    }
-
     pub fn loss_is_unaccepted(&mut self, shard: ShardId, is: bool, now: Nanos) {
         follow(self.unaccepted.entry(shard).or_default(), is, now);
     }
@@ -113,10 +107,6 @@ impl Excuses {
 
     pub fn wall_stepped(&mut self, host: Host, millis: i64) {
         self.wall_steps.push((host, millis));
-    }
-
-    pub fn was_crowded(&self) -> bool {
-        self.troubles.iter().any(|(trouble, ..)| *trouble == Trouble::Short(Space::Crowded))
     }
 
     /// How early and how late a key may expire. One clock that is ahead must make no difference, and
@@ -152,15 +142,8 @@ impl Excuses {
         times_of(&self.unaccepted, shard).next().is_some()
     }
 
-    /// Whether a job with the longest deadline may end in `error`. With no `shard`, it needs them all.
-    pub fn explain(
-        &self,
-        error: Error,
-        origin: Host,
-        shard: Option<ShardId>,
-        call: Nanos,
-        end: Nanos,
-    ) -> bool {
+    /// Whether a job with the longest deadline may end in `error`.
+    pub fn explain(&self, error: Error, origin: Host, call: Nanos, end: Nanos) -> bool {
         let overlaps = |from: Nanos, until: Nanos| {
             from <= end && call <= until.saturating_add(RETRANSMISSION + AFTERMATH)
         };
@@ -188,11 +171,6 @@ impl Excuses {
             || roles.into_iter().any(|role| crashes(role).count() + racks().count() > 1);
         match error {
             _ if self.replicas_lost => true,
-            Error::TryAgain
-                if times_of(&self.lone_tables, shard).any(|it| overlaps(it.0, it.1)) =>
-            {
-                true
-            }
             Error::TryAgain => {
                 let crashed =
                     crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);

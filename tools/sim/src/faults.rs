@@ -29,8 +29,6 @@ pub struct Faults {
     pub slow_stewards: Hosts,
     /// The one memory server in which bits may have flipped.
     pub damaged: Option<usize>,
-    /// That of the release that runs.
-    pub pool_format: u16,
     /// The servers of the last rack that was lost.
     pub lost_with_rack: Vec<ServerId>,
     /// Whether new segments are filled with old bytes.
@@ -45,10 +43,8 @@ pub struct Faults {
 impl Faults {
     pub fn new(scenes: Vec<Scene>) -> Self {
         let mut acts = scenes.iter().flat_map(|scene| &scene.acts);
-        let has_operator = acts.clone().any(|(.., fault)| matches!(fault, Fault::AcceptLoss));
-        let upgrades = acts.any(|(.., fault)| matches!(fault, Fault::Upgrade { .. }));
+        let has_operator = acts.any(|(.., fault)| matches!(fault, Fault::AcceptLoss));
         Self {
-            pool_format: if upgrades { 3 } else { hotshard_format::POOL_FORMAT },
             scenes,
             waiting: Vec::new(),
             paused_until: [0; HOSTS],
@@ -143,14 +139,8 @@ impl World {
     pub(crate) fn inflict(&mut self, host: Host, fault: Fault) {
         self.trace(format_args!("FAULT {host}: {fault:?}"));
         let now = self.now();
-        self.faults.excuses.pool_was_harmed |= matches!(
-            fault,
-            Fault::Damage
-                | Fault::DamageLogs { .. }
-                | Fault::DamageTables { .. }
-                | Fault::Upgrade { damaged: true }
-                | Fault::StrayFromOutgrown
-        );
+        self.faults.excuses.pool_was_harmed |=
+            matches!(fault, Fault::Damage | Fault::DamageLogs { .. } | Fault::DamageTables { .. });
         match (fault, host) {
             (Fault::Cut { others, way, span }, _) => self.cut(host, others, way, span),
             (Fault::Maroon(span), _) => {
@@ -181,9 +171,8 @@ impl World {
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
             (Fault::Deserted, Host::Node(n)) => self.workload.deserted_nodes.push(n),
             (Fault::AcceptLoss, _) => self.accept_loss(host),
-            (Fault::StrayFromOutgrown, Host::Server(s)) => self.stray_from_outgrown(s),
             (Fault::Litter, _) => self.faults.litters = true,
-            (Fault::Upgrade { damaged }, _) => self.upgrade(damaged),
+            (Fault::Upgrade, _) => self.upgrade(),
             (Fault::LoseTables { down, silent, index_survives }, _) => {
                 self.lose_tables(down, silent, index_survives)
             }

@@ -275,13 +275,7 @@ impl World {
             *newest = open.call.max(*newest);
         }
         if !excused
-            && !self.faults.excuses.explain(
-                error,
-                Host::Node(open.node),
-                shard,
-                open.call,
-                self.now(),
-            )
+            && !self.faults.excuses.explain(error, Host::Node(open.node), open.call, self.now())
         {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =

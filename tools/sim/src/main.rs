@@ -23,7 +23,7 @@ struct Args {
     /// Also damage the logs in one memory server, or for some seeds in all, and litter new segments
     #[arg(long)]
     damage: bool,
-    /// Also flip bits in the tables, and for some seeds upgrade from tables that have no checks
+    /// Also flip bits in the tables
     #[arg(long)]
     damage_tables: bool,
     /// Stop the clocks too in half or all of the pauses

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hotshard_control::{Findings, Progress, Request, Ruling};
+use hotshard_control::{Progress, Request};
 use hotshard_map::{Advice, Placement, ToNode};
 
 use crate::dice::{MILLI, SECOND};
@@ -66,12 +66,8 @@ impl World {
     }
 
     pub(crate) fn accept_loss(&mut self, host: Host) {
-        // The simulator damages no table that is left alone.
-        let shards = self.map().all_shards().filter(|(_, row)| row.tables.await_acceptance());
-        let rulings = shards.map(|(id, _)| (id, Ruling::Believed)).collect();
-        let disputed = self.map().shards_with_lost_slots().collect();
-        let (waited, saved) = (Duration::from_secs(1), Findings { disputed, rulings });
-        let request = Request::AcceptLoss { give_up_servers: false, waited, saved };
+        let request =
+            Request::AcceptLoss { give_up_servers: false, waited: Duration::from_secs(1) };
         if self.request(request) != Some(Progress::Done) {
             self.queue.after(100 * MILLI, Event::Fault(host, Fault::AcceptLoss));
         }

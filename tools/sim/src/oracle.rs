@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::time::LEASE;
-use hotshard_map::{Change, Delta, Extents, MemberState, Space};
+use hotshard_map::{Change, Delta, Extents, MemberState};
 use hotshard_node::{Node, Phase};
 
 use crate::dice::Nanos;
@@ -47,7 +47,7 @@ impl World {
         self.litter(delta);
         self.tally_tails(delta);
         self.check_twins(delta);
-        self.judge_former_tables(self.now());
+        self.note_lost_slots(self.now());
         self.watch_calm(delta);
         self.tally_changes(delta);
         self.tally_late_nodes(&delta.changes);
@@ -137,14 +137,6 @@ impl World {
         }
     }
 
-    /// Whether the leader says so, of a pool that the load has once taken to its limit.
-    fn conversions_would_crowd(&self) -> bool {
-        self.workload.load.overfull
-            && self.faults.excuses.was_crowded()
-            && self.raft.leader.is_some_and(|leader| self.coordinators[leader].is_some())
-            && self.leaders_status().warnings.iter().any(|it| it.contains("would crowd the pool"))
-    }
-
     /// What keeps the cluster from being whole, if anything does.
     pub(crate) fn unhealed(&self) -> Option<String> {
         let map = self.map();
@@ -178,15 +170,8 @@ impl World {
             && !self.faults.excuses.data_lost
         {
             Some("a table is stale".into())
-        } else if map.all_shards().any(|(id, row)| {
-            !map.is_written(id)
-                || row.tables.is_former()
-                    && map.globals.space == Space::Ample
-                    && self.faults.pool_format == hotshard_format::POOL_FORMAT
-                    && !self.conversions_would_crowd()
-        }) && !self.faults.excuses.data_lost
-        {
-            Some("a table lacks its checks or its unused slots".into())
+        } else if map.unwritten_shards().next().is_some() && !self.faults.excuses.data_lost {
+            Some("a table lacks its unused slots".into())
         } else {
             None
         }

@@ -253,8 +253,7 @@ pub enum Flips {
     Zeros,
     /// A run of bytes turns to noise there.
     Noise,
-    /// A run of bytes there turns to those of a neighbour, of other buckets or of another table. In a former
-    /// table that excuses every error but no wrong answer.
+    /// A run of bytes there turns to those of a neighbour, of other buckets or of another table.
     Misplace,
     /// One bit, two bits or zeros in every replica, which excuses every error but no wrong answer.
     Ruin,
@@ -337,11 +336,8 @@ pub enum Fault {
         flips: Flips,
         one_in: u32,
     },
-    /// Until this, the pool has a former format. All nodes and coordinators are then restarted, and convert its
-    /// tables. While one of those is alone, that excuses `TRYAGAIN`, and every error if the other is gone.
-    Upgrade {
-        damaged: bool,
-    },
+    /// All nodes and coordinators are restarted at once.
+    Upgrade,
     /// A coordinator applies nothing.
     Lag(Nanos),
     /// A coordinator's proposals are lost, or committed late.
@@ -361,10 +357,8 @@ pub enum Fault {
     QuitIfFree,
     /// An operator drains a node or a memory server, and then restarts it.
     Drain,
-    /// An operator accepts what an upgrade could not check. That excuses `DATALOSS`, but every key must be kept.
+    /// An operator accepts a loss. That excuses `DATALOSS`, but every key must be kept.
     AcceptLoss,
-    /// Unused cells of the server's former tables get deleted keys' slots, from the outgrown tables in its memory.
-    StrayFromOutgrown,
     /// Many writes on all keys.
     Flood(Nanos),
     /// From now on, the node's clients are bulk jobs.

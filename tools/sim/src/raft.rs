@@ -55,7 +55,6 @@ impl World {
     }
 
     pub(crate) fn propose(&mut self, c: usize, command: Command) {
-        let command = command.with_pool_format(self.faults.pool_format);
         self.trace(format_args!("coordinator{c} proposes {command:?}"));
         if self.raft.leader == Some(c) && self.raft.loses_proposals_until[c] <= self.now() {
             self.raft.pending.push(command);

@@ -75,7 +75,6 @@ impl World {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
                 Change::Mark(mark, is_set) => paths.push(match mark {
-                    Mark::Unchecked(_) | Mark::Footerless(_) | Mark::Uncleaned => continue,
                     Mark::Unwritten(_) => ("first tables written", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),
@@ -87,7 +86,6 @@ impl World {
                     },
                     Mark::Stranded(..) => ("stranded indexes", *is_set),
                     Mark::FalseFloor(..) => ("false floors", *is_set),
-                    Mark::Blamed(..) => ("former tables blamed", *is_set),
                     Mark::Flawed(_) => ("flawed segments", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),
                     Mark::LostRecords(_) => ("lost records", *is_set),
@@ -132,13 +130,12 @@ fn is_short(map: &Map) -> bool {
     !map.globals.space.has_room()
 }
 
-fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 8] {
+fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 7] {
     let steward = old.placement.steward;
     let handed_over = steward != row.placement.steward && map.members.contains_key(&steward);
     let was_short = old.tables.all_replicas().count() == 1;
     [
         ("drafts", old.draft.is_none() && row.draft.is_some()),
-        ("tables given their checks", old.tables.is_former() && !row.tables.is_former()),
         ("tables shrunk", row.tables.buckets < old.tables.buckets),
         (
             "drafts of one replica",

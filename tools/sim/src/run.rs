@@ -250,7 +250,7 @@ impl World {
         let has = |name| self.tally.counts.contains_key(name);
         let of_records =
             self.faults.damaged.is_none() && (has("damaged_records") || has("lost records"));
-        let of_slots = !has("slots damaged") && !has("upgrades") && has("damaged_slots");
+        let of_slots = !has("slots damaged") && has("damaged_slots");
         let of_losses = !self.faults.excuses.data_lost
             && (has("lost records") || has("lost slots") && !self.faults.excuses.has_operator);
         if !(of_records || of_slots || of_losses) {

@@ -1,7 +1,6 @@
 //! `hotshard accept-loss`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,6 @@ use serde_json::json;
 
 use super::Target;
 use crate::output::{Output, note};
-use crate::transfer::disputed::{Disputed, UncheckedLogs, Undecided};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// What the command gets after its start and after each advance, however short `--wait` is.
@@ -32,12 +30,6 @@ pub struct Args {
     /// Do not keep a ledger's keys for `hotshard restore`. Otherwise a lost one takes only SET and DEL until then
     #[arg(long)]
     no_restore: bool,
-    /// Where to save the values that damaged tables of an earlier release leave in doubt, before their keys become absent
-    #[arg(long, value_name = "FOLDER", default_value = ".")]
-    save_in: PathBuf,
-    /// What to do about shards whose last log is of 0.2.0 or earlier, and has one replica left
-    #[arg(long, value_name = "CHOICE")]
-    unchecked_logs: Option<UncheckedLogs>,
     /// How long to wait for memory servers and nodes that are starting. A server must first take its whole region
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait: u64,
@@ -48,24 +40,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut disputed = Disputed::default();
-    let accepted = accept(&args, &mut disputed);
-    let file = disputed.file.as_ref().map(|(_, path)| path.display().to_string());
-    if let Some(file) = &file {
-        note(format!(
-            "Nothing shows whether {} values are live, or were deleted or replaced. They are saved in \
-             {file}.\nRemove the lines that you do not want, and run `hotshard load --if-absent` on it. \
-             If a ledger follows some of its keys, run `hotshard restore` first, and add --ledger-keys.",
-            disputed.values()
-        ));
-    }
-    let (most, text) = accepted?;
-    let report = json!({"were_lost": most, "disputed": disputed.values(), "disputed_file": file});
-    args.output.report(&report, text)
+    let (most, text) = accept(&args)?;
+    args.output.report(&json!({"were_lost": most}), text)
 }
 
 /// Returns how many segments and tables were given up, and what to say.
-fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
+fn accept(args: &Args) -> Result<(u64, String)> {
     let client = args.target.access()?.client();
     let (began, mut noted) = (Instant::now(), Instant::now());
     let mut patience = Duration::from_secs(args.wait).max(GRACE);
@@ -73,8 +53,7 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
     let mut counts = BTreeSet::new();
     loop {
         let (give_up_servers, waited) = (args.give_up_down_servers, began.elapsed());
-        let request =
-            Request::AcceptLoss { give_up_servers, waited, saved: disputed.findings.clone() };
+        let request = Request::AcceptLoss { give_up_servers, waited };
         let obstacle = match client.request(request) {
             Ok(Progress::Done)
                 if args.no_restore
@@ -88,23 +67,6 @@ fn accept(args: &Args, disputed: &mut Disputed) -> Result<(u64, String)> {
                     patience = patience.max(began.elapsed() + GRACE);
                 }
                 format!("{left} lost segments and tables have yet to be given up")
-            }
-            Err(Error::Refused(
-                ref refusal @ (Refusal::Disputed(ref shards) | Refusal::Unchecked(ref shards)),
-            )) => {
-                let (target, folder) = (&args.target, &args.save_in);
-                let done = match refusal {
-                    Refusal::Disputed(_) => disputed.save(target, folder, shards),
-                    _ => disputed.rule(target, folder, (shards, args.unchecked_logs)),
-                };
-                match done {
-                    Ok(()) => {
-                        patience = patience.max(began.elapsed() + GRACE);
-                        continue;
-                    }
-                    Err(error) if error.is::<Undecided>() => return Err(error),
-                    Err(error) => format!("disputed values must be saved first: {error:#}"),
-                }
             }
             Err(Error::Refused(refusal)) => explain(&refusal),
             Err(error) => return Err(error).context("cannot accept the loss"),

@@ -4,7 +4,6 @@ pub mod drain;
 pub mod loss;
 pub mod members;
 pub mod status;
-pub mod upgrade;
 
 use std::path::{Path, PathBuf};
 

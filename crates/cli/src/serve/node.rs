@@ -52,9 +52,6 @@ pub struct Args {
     /// Take that memory at the start, so that no request waits for a page fault
     #[arg(long)]
     prefault: bool,
-    /// Has no effect: a node works on one thread, besides the Redis port's
-    #[arg(long, value_name = "N")]
-    threads: Option<usize>,
     // A fixed period gives fuller frames or shorter waits at one load, but does not follow the
     // load as the default does. Set it only where that measures better. See journal/design/lookups/paced-rounds.md.
     /// The microseconds between two rounds of requests. With 0, the node works that out
@@ -143,7 +140,6 @@ pub fn run(args: Args) -> Result<()> {
         rack: args.common.rack,
         remember_ids_for: Duration::from_secs(args.remember_ids),
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..args.route.tuning() },
-        threads: args.threads.unwrap_or(defaults.threads),
         ..defaults
     };
     let store = Store::join(config)?;

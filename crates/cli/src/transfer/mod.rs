@@ -3,7 +3,6 @@
 
 mod backup;
 mod census;
-pub mod disputed;
 pub mod dump;
 mod effect;
 mod in_doubt;

@@ -149,7 +149,7 @@ fn a_typed_flag_overrides_the_settings_that_it_conflicts_with() {
     for (setting, typed, complaint) in [
         ("redis = '127.0.0.1:1'\nunix-socket = 's'", "--no-redis", "cluster secret"),
         ("no-redis = true", "--redis=127.0.0.1:1", "cluster secret"),
-        ("no-redis = true\nredis = '127.0.0.1:1'", "--threads=1", "cannot be used with"),
+        ("no-redis = true\nredis = '127.0.0.1:1'", "--no-shards", "cannot be used with"),
     ] {
         fs::write(&file, format!("coordinators = ['127.0.0.1:1']\n{setting}")).unwrap();
         let mut command = hotshard(["node", "--secret-file", "/nonexistent", typed, "--config"]);

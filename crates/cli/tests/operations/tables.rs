@@ -13,23 +13,23 @@ use crate::damage::{outlast_the_leader, problems, read_region, run};
 use crate::support::{Content, Local, PATIENCE, eventually};
 
 const EXPECTED_KEYS: u64 = 2000;
-/// The buckets that earlier releases made for those.
-const FORMER_BUCKETS: u32 = 182;
 
 /// Of two words, or of one in an earlier release's table.
-pub type Cell<const WORDS: usize = 2> = [u128; WORDS];
+/// The 128-bit words of a cell.
+const WORDS: usize = 2;
+type Cell = [u128; WORDS];
 
-pub fn is_used<const WORDS: usize>(cell: &Cell<WORDS>) -> bool {
+pub fn is_used(cell: &Cell) -> bool {
     cell[0] as u32 != 0
 }
 
-fn bits<const WORDS: usize>(numbers: &[usize]) -> Cell<WORDS> {
+fn bits(numbers: &[usize]) -> Cell {
     let mut cell = [0; WORDS];
     numbers.iter().for_each(|bit| cell[bit / 128] ^= 1 << (bit % 128));
     cell
 }
 
-pub fn xor<const WORDS: usize>(one: Cell<WORDS>, other: Cell<WORDS>) -> Cell<WORDS> {
+pub fn xor(one: Cell, other: Cell) -> Cell {
     std::array::from_fn(|word| one[word] ^ other[word])
 }
 
@@ -46,9 +46,8 @@ fn cluster(policy: &str) -> Local {
     })
 }
 
-pub fn cells_of<const WORDS: usize>(local: &Local, server: usize) -> Vec<Cell<WORDS>> {
-    let buckets =
-        [FORMER_BUCKETS, hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1)][WORDS - 1];
+pub fn table(local: &Local, server: usize) -> Vec<Cell> {
+    let buckets = hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1);
     let read = Verb::Read { offset: FIRST_EXTENT, length: buckets * BUCKET_BYTES as u32 };
     let bytes = run(local, server, &[read]);
     Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes))
@@ -57,20 +56,13 @@ pub fn cells_of<const WORDS: usize>(local: &Local, server: usize) -> Vec<Cell<WO
         .to_vec()
 }
 
-fn table(local: &Local, server: usize) -> Vec<Cell> {
-    cells_of(local, server)
-}
-
 /// The table and the positions of its keys, once both servers have them all.
-pub fn tables_alike<const WORDS: usize>(
-    local: &Local,
-    keys: usize,
-) -> (Vec<Cell<WORDS>>, Vec<usize>) {
+pub fn tables_alike(local: &Local, keys: usize) -> (Vec<Cell>, Vec<usize>) {
     let (mut cells, mut used): (Vec<_>, _) = Default::default();
     eventually("the tables are alike", || {
-        cells = cells_of(local, 0);
+        cells = table(local, 0);
         used = Vec::from_iter((0..cells.len()).filter(|&at| is_used(&cells[at])));
-        used.len() == keys && cells == cells_of(local, 1)
+        used.len() == keys && cells == table(local, 1)
     });
     (cells, used)
 }
@@ -82,12 +74,8 @@ fn table_at_rest(local: &Local, keys: usize) -> (Vec<Cell>, Vec<usize>) {
 }
 
 /// Flips the given bits at each position.
-pub fn flip<const WORDS: usize>(
-    local: &Local,
-    server: usize,
-    flips: impl IntoIterator<Item = (usize, Cell<WORDS>)>,
-) {
-    let cells = cells_of(local, server);
+pub fn flip(local: &Local, server: usize, flips: impl IntoIterator<Item = (usize, Cell)>) {
+    let cells = table(local, server);
     let flipped =
         flips.into_iter().map(|(at, bits)| (at, xor(cells[at], bits).map(u128::to_le_bytes)));
     let flipped = Vec::from_iter(flipped);
@@ -99,18 +87,13 @@ pub fn flip<const WORDS: usize>(
 }
 
 /// Flips each bit in one used slot, and in one unused slot of a bucket that a key has.
-pub fn flip_every_bit<const WORDS: usize>(
-    local: &Local,
-    server: usize,
-    cells: &[Cell<WORDS>],
-    used: &[usize],
-) {
-    let last = BUCKET_BYTES as usize / size_of::<Cell<WORDS>>() - 1;
+pub fn flip_every_bit(local: &Local, server: usize, cells: &[Cell], used: &[usize]) {
+    let last = BUCKET_BYTES as usize / size_of::<Cell>() - 1;
     let mut unused =
         Vec::from_iter(used.iter().map(|at| at | last).filter(|&at| !is_used(&cells[at])));
     unused.dedup();
     for positions in [used, &unused] {
-        let each = (0..128 * WORDS).map(|bit| bits::<WORDS>(&[bit]));
+        let each = (0..128 * WORDS).map(|bit| bits(&[bit]));
         flip(local, server, positions.iter().copied().zip(each));
     }
 }

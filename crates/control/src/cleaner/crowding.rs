@@ -4,14 +4,11 @@
 //! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
 //! stewards also say by how much their data has grown, a segment at a time.
 
-use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
-use hotshard_map::{LEAST_SPARES, Map, Proposal, Space};
+use hotshard_map::{LEAST_SPARES, Map, Space};
 
-use super::{Cleaner, DENSE, STALE};
+use super::{Cleaner, DENSE};
 use crate::command::Step;
 use crate::pool::Supply;
-use crate::state::survivor;
 use crate::view::View;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
@@ -143,67 +140,6 @@ impl Cleaner {
         let share = if view.map.globals.space == Space::Crowded { RELIEF } else { 1.0 };
         let is_over = limit(view).is_some_and(|limit| live(view) >= limit * share);
         if is_over { Space::Crowded } else { Space::Ample }
-    }
-
-    /// Converted tables may be three times as large, and come faster than a pool is found to be crowded. So
-    /// a draft that would crowd it or stop puts is left out, or cut down to the replica that its shard lacks.
-    pub fn affordable(&mut self, proposal: Proposal, view: View) -> Option<Proposal> {
-        let Proposal::Draft { shard, epoch, buckets } = proposal else { return Some(proposal) };
-        let (settings, tables) = (view.map.settings, &view.map.shards.get(shard.index())?.tables);
-        let bytes = u64::from(buckets) * BUCKET_BYTES;
-        if bytes <= tables.bytes() || !tables.is_former() || settings.pool_format < POOL_FORMAT {
-            return Some(proposal);
-        }
-        let is_known = view.stock.growth.start.is_some();
-        let taken = if is_known { live(view) } else { self.needed(view) };
-        self.afforded.retain(|&id, (since, _)| {
-            let row = &view.map.shards[id.index()];
-            id != shard
-                && row.tables.is_former()
-                && row.draft.is_none()
-                && view.awake - *since < REQUEST_LIMIT
-        });
-        let pending: u64 = self.afforded.values().map(|(_, bytes)| bytes).sum();
-        // The old tables keep their room for a while, and room is counted in whole segments.
-        let blocks = (pending + bytes).div_ceil(settings.segment_bytes.into());
-        // New keys keep a little room, unless that is all that the upgrade lacks.
-        let fits = limit(view).is_some_and(|limit| taken + (blocks as f64) < limit * RELIEF)
-            || self.limit_once_converted(bytes, view).is_some_and(|limit| taken < limit);
-        if is_known {
-            self.unfit = (!fits).then_some(view.awake);
-        }
-        // Garbage and the gaps between old tables are not free yet, and each steward needs its next segment.
-        let (supply, needs) = (view.state.supply(), blocks + view.state.crew.stewards);
-        let is_free = supply.free > supply.reserve + needs;
-        if fits && !is_free {
-            self.unafforded = Some((view.awake, needs));
-        }
-        if fits && is_free || tables.replicas.is_empty() {
-            self.afforded.insert(shard, (view.awake, bytes));
-            return Some(proposal);
-        }
-        self.wants_survey |= !is_known;
-        survivor(tables, view.map).map(|_| Proposal::Draft {
-            shard,
-            epoch,
-            buckets: tables.buckets,
-        })
-    }
-
-    /// The limit, if every former table that has no draft got one of this size.
-    fn limit_once_converted(&mut self, bytes: u64, view: View) -> Option<f64> {
-        let (map, state) = (view.map, &view.state);
-        if self.unconverted.0 != map.version {
-            let left =
-                map.shards.iter().filter(|row| row.tables.is_former() && row.draft.is_none());
-            self.unconverted = (map.version, left.count() as u64);
-        }
-        limit_of(state.pool.room_beside_drafts(self.unconverted.1 * bytes, map, state.crew), map)
-    }
-
-    /// Whether former tables stay as they are, because new ones would crowd the pool.
-    pub fn conversions_lack_room(&self, view: View) -> bool {
-        self.unfit.is_some_and(|at| view.awake - at < STALE)
     }
 
     /// Ids, more nodes or fewer servers can take a crowded pool past its limit. Stewards are then told.

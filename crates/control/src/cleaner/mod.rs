@@ -17,7 +17,7 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Counters, LEAST_SPARES, Mark, Proposal, Server, Space};
 use tracing::warn;
@@ -111,14 +111,6 @@ pub(crate) struct Cleaner {
     ids: Aged<u64>,
     /// The births of segments that a round could not empty because of damage, each with when that was.
     damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
-    /// The conversions that were let through and that the map may not show yet, with when, and the size of each.
-    afforded: BTreeMap<ShardId, (Awake, u64)>,
-    /// When a conversion was last left out for lack of free segments, and how many it needs above the reserve.
-    unafforded: Option<(Awake, u64)>,
-    /// When the last conversion was left out, if that was because it would crowd the pool.
-    unfit: Option<Awake>,
-    /// How many former tables have no draft in this version of the map.
-    unconverted: (MapVersion, u64),
     /// The count of twins begun, while repair waits for room. It is kept once that has taken too long.
     repair_waits: Option<Aged<u64>>,
 }
@@ -141,10 +133,6 @@ impl Cleaner {
             changes: Aged { value: 0, since: view.awake },
             ids: Aged { value: 0, since: view.awake },
             damaged: BTreeMap::new(),
-            afforded: BTreeMap::new(),
-            unafforded: None,
-            unfit: None,
-            unconverted: Default::default(),
             repair_waits: None,
         }
     }
@@ -286,7 +274,6 @@ impl Cleaner {
         self.wants_survey |= are_old
             && (self.doubts_room_after_loss(view) || self.may_be_crowded(view))
             || self.doubts_crowding(view)
-            || findings.is_some_and(|found| found.has_needless_guess(view.map))
             || calm && self.balance.needs_survey(findings, view);
     }
 
@@ -353,9 +340,6 @@ impl Cleaner {
         let mut marks =
             Marks::new(left, self.spare(supply, view), &self.demand, is_waiting || must_empty);
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
-        self.unafforded.take_if(|(since, _)| view.awake - *since > STALE);
-        let for_tables = self.unafforded.map(|(_, needs)| (supply.reserve + needs + 1) as f64);
-        marks.low = marks.low.max(for_tables.unwrap_or(0.0));
         let lacks_room = is_waiting && marks.free < marks.low.max(marks.floor + 1.0);
         self.planned.spent &= lacks_room;
         // A segment that nobody can read may turn out to be dead.
@@ -367,7 +351,7 @@ impl Cleaner {
         let able = supply.capacity > 0 && !view.map.members.is_empty();
         let needed = repair || marks.free < marks.low;
         let surveys = self.wants_survey && view.awake - self.planned.at >= FRUITLESS_PAUSE;
-        if !able || !(surveys || needed && self.due(view, totals, repair || for_tables.is_some())) {
+        if !able || !(surveys || needed && self.due(view, totals, repair)) {
             return None;
         }
 

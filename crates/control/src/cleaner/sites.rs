@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Map, Mark, Rules, SegmentState, Space, Tables};
+use hotshard_map::{Map, Mark, SegmentState, Space, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 
 use super::is_keeping;
@@ -112,7 +112,7 @@ impl Clearer {
             return Some(Step::Unkeep);
         }
 
-        let has_no_twin = |id| view.map.is_marked(Mark::Flawed(id)) || view.map.before(Rules::V0_5);
+        let has_no_twin = |id| view.map.is_marked(Mark::Flawed(id));
         let is_fixed = |id, state| {
             matches!(state, SegmentState::Pinned(_))
                 || matches!(state, SegmentState::Kept(_)) && has_no_twin(id)

@@ -122,7 +122,7 @@ mod tests {
         let (mut stock, (round, shards, live)) = (Stock::default(), Default::default());
         stock.grown(130);
         stock.growth.round_began();
-        stock.surveyed(Incarnation(1), &Survey { round, shards, live, grown: 60, is_guess: false });
+        stock.surveyed(Incarnation(1), &Survey { round, shards, live, grown: 60 });
         assert_eq!(stock.growth.live_bytes(), 190);
         stock.growth.round_surveyed(190);
         stock.grown(100);

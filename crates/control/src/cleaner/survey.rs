@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
-use hotshard_map::{Map, Survey};
+use hotshard_map::Survey;
 
 use crate::state::{Kind, State};
 
@@ -17,8 +17,6 @@ pub(super) struct Findings {
     movers: Vec<(u32, Incarnation)>,
     /// The shards that `live_bytes` counts. One that moved is counted again by its heir.
     shards: BTreeSet<ShardId>,
-    /// Those of them that nobody could count.
-    guessed: BTreeSet<ShardId>,
     pub live_bytes: u64,
     /// The part of that which was in the round's victims.
     pub moved_bytes: u64,
@@ -36,7 +34,6 @@ impl Findings {
             live: vec![0; state.map.segments.len()],
             movers: vec![Default::default(); state.map.segments.len()],
             shards: BTreeSet::new(),
-            guessed: BTreeSet::new(),
             live_bytes: 0,
             moved_bytes,
         }
@@ -45,7 +42,6 @@ impl Findings {
     pub fn add(&mut self, from: Incarnation, survey: &Survey) {
         for &(shard, bytes) in &survey.shards {
             self.live_bytes += if self.shards.insert(shard) { bytes } else { 0 };
-            self.guessed.extend(survey.is_guess.then_some(shard));
         }
         for &(id, bytes) in &survey.live {
             if let Some(live) = self.live.get_mut(id.index()) {
@@ -61,12 +57,6 @@ impl Findings {
         let indexed =
             state.census.count(|kind, homes| kind == Kind::Tables && homes.servers().count() > 0);
         self.shards.len() as u64 >= indexed - indexed / 16
-    }
-
-    /// Whether a shard that was only guessed at could be counted now. No write need show that.
-    pub fn has_needless_guess(&self, map: &Map) -> bool {
-        let mut rows = self.guessed.iter().filter_map(|id| map.shards.get(id.index()));
-        rows.any(|row| !map.hides_records(row))
     }
 
     /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
@@ -98,10 +88,7 @@ mod tests {
         for (steward, shards) in [(1, [0, 1]), (2, [1, 2])] {
             let (round, live) = (findings.round, vec![(SegmentId(0), 200)]);
             let shards = shards.map(|id| (ShardId(id), 100)).into();
-            findings.add(
-                Incarnation(steward),
-                &Survey { round, shards, live, grown: 0, is_guess: false },
-            );
+            findings.add(Incarnation(steward), &Survey { round, shards, live, grown: 0 });
         }
         assert_eq!(findings.live_bytes, 300);
     }

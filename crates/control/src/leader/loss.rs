@@ -1,9 +1,8 @@
 //! An operator's acceptance that data is lost. It lasts only as long as the request is repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::ids::ServerId;
 use hotshard_format::time::LEASE;
 use hotshard_map::ToNode;
 
@@ -13,7 +12,7 @@ use crate::clock::Awake;
 use crate::command::Step;
 use crate::feed::Feed;
 use crate::pool::usable;
-use crate::{Findings, Output, Progress, Refusal, Ruling};
+use crate::{Output, Progress, Refusal};
 
 /// The whole map is searched for losses no more often than this.
 const TURN: Duration = Duration::from_millis(100);
@@ -23,26 +22,13 @@ pub(super) struct Acceptance {
     next_turn: Awake,
     /// The stewards of lost shards are to be told.
     is_due: bool,
-    saved: BTreeSet<ShardId>,
-}
-
-/// The shards whose former tables may differ on keys whose values the operator has yet to save.
-fn unsaved(view: View, saved: &BTreeSet<ShardId>) -> Vec<ShardId> {
-    let may_differ = |id: &ShardId| {
-        let tables = &view.map.shards[id.index()].tables;
-        tables.is_former() && tables.all_replicas().count() == 2
-    };
-    view.map.shards_with_lost_slots().filter(|id| may_differ(id) && !saved.contains(id)).collect()
 }
 
 impl Acceptance {
     pub fn poll(&mut self, view: View, feed: &Feed, out: &mut Vec<Output>) {
         if std::mem::take(&mut self.is_due) {
-            let unsaved = unsaved(view, &self.saved);
-            let lost = Cleaner::lost_shards(view).into_iter().map(|(id, mut all)| {
-                all.retain(|(shard, _)| unsaved.binary_search(shard).is_err());
-                (id, ToNode::Forfeit(all))
-            });
+            let lost =
+                Cleaner::lost_shards(view).into_iter().map(|(id, all)| (id, ToNode::Forfeit(all)));
             let open = Cleaner::open_and_damaged(view)
                 .into_iter()
                 .map(|(id, all)| (id, ToNode::Close(all)));
@@ -58,14 +44,9 @@ impl Leader {
         &mut self,
         give_up_servers: bool,
         waited: Duration,
-        Findings { disputed, rulings }: Findings,
         view: View,
     ) -> Result<Progress, Refusal> {
-        let (map, saved) = (view.map, BTreeSet::from_iter(disputed));
-        let settles = |&(id, ruling): &(ShardId, Ruling)| {
-            map.shards.get(id.index()).is_some_and(|row| ruling.settles(&row.tables))
-        };
-        let rulings = BTreeMap::from_iter(rulings.into_iter().filter(settles));
+        let map = view.map;
         if !view.state.formed() {
             return Err(Refusal::Unformed);
         }
@@ -110,25 +91,14 @@ impl Leader {
             if !holders.is_empty() && !give_up_servers {
                 return Err(Refusal::MayHoldIndexes(holders));
             }
-            let awaiting = map.all_shards().filter(|(_, row)| row.tables.await_acceptance());
-            let unchecked = awaiting.map(|(id, _)| id).filter(|id| !rulings.contains_key(id));
-            if let unchecked @ [_, ..] = &Vec::from_iter(unchecked)[..] {
-                return Err(Refusal::Unchecked(unchecked.to_vec()));
-            }
-            let unsaved = unsaved(view, &saved);
-            if !unsaved.is_empty() {
-                return Err(Refusal::Disputed(unsaved));
-            }
         }
         if view.awake >= self.acceptance.next_turn {
-            self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true, saved };
+            self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
             let holders = map.index_holders().into_iter().filter(|_| give_up_servers);
             let gone = gone.chain(holders.map(Step::NodeGone));
             let slots = map.shards_with_lost_slots().next().map(|_| Step::AcceptDamage);
-            let tables = (!rulings.is_empty()).then(|| Step::RuleOnTables(Vec::from_iter(rulings)));
-            gone.chain(tables)
-                .chain(slots)
+            gone.chain(slots)
                 .chain(Cleaner::forfeit(view))
                 .for_each(|step| self.batcher.push(step));
         }

@@ -3,7 +3,6 @@
 //! stock, which followers work out too.
 
 mod batcher;
-pub(crate) mod bridge;
 pub(crate) mod group;
 mod last_rack;
 mod loss;
@@ -17,9 +16,8 @@ mod tables;
 
 use std::time::Duration;
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Map, Proposal, Rules, Settings, ToCoordinator, ToNode};
+use hotshard_map::{ClusterVersion, Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
@@ -58,8 +56,6 @@ pub(crate) struct Leader {
     spreader: Spreader,
     acceptance: Acceptance,
     muster: Muster,
-    /// When a steward last said that a shard has too many keys to be converted.
-    unconvertible: Option<(hotshard_format::ids::ShardId, Awake)>,
     /// Since when the usable servers have all been in one rack.
     one_rack_since: Option<Moment>,
     next_tick: Moment,
@@ -86,7 +82,6 @@ impl Leader {
             spreader: Spreader::default(),
             acceptance: Acceptance::default(),
             muster: Muster::default(),
-            unconvertible: None,
             one_rack_since: None,
             next_tick: view.now,
             next_review: view.now,
@@ -119,11 +114,6 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
-                    if let Proposal::Unconvertible(shard) = each {
-                        self.unconvertible = Some((shard, view.awake));
-                        continue;
-                    }
-                    let Some(each) = self.cleaner.affordable(each, view) else { continue };
                     let Some(each) = self.cleaner.unless_early(from, each) else { continue };
                     self.cleaner.proposed(&each, view);
                     if is_awaited(&each, view.map) {
@@ -179,13 +169,7 @@ impl Leader {
             decisions.extend(members::furnish(view, &decisions));
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
-            // A frozen state's log must stay empty.
-            if view.state.is_bridged() && !command.steps.contains(&Step::Unbridge) {
-                self.batcher.applied(command.tag, view.awake);
-                break;
-            }
             command.hints = self.hints(&command.steps, view);
-            command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);
@@ -227,7 +211,7 @@ impl Leader {
         }
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
-            steps.extend([create(view), Step::Adopt(Rules::LATEST)]);
+            steps.extend([create(view), Step::Adopt(ClusterVersion::LATEST)]);
             return;
         }
         let is_outdone = !view.group.successors().is_empty();
@@ -321,7 +305,6 @@ fn create(view: View) -> Step {
     let settings = Settings {
         cluster: cluster.max(1),
         seed,
-        pool_format: POOL_FORMAT,
         shards: config.shards,
         segment_bytes: config.segment_bytes,
         first_buckets: config.first_buckets,

@@ -294,6 +294,9 @@ impl Probes {
             });
         }
         match target.last? {
+            (_, Probed::Clockless) => Some(
+                "it is of release 0.2.0 or earlier, and shows no clock; start a newer one in its place",
+            ),
             (_, Probed::Foreign) => Some("another cluster has claimed it"),
             (None, Probed::Found { incarnation, .. })
                 if self.strayed(incarnation, view).is_some() =>

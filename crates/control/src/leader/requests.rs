@@ -1,12 +1,9 @@
 //! Operators' requests.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{
-    Extent, LastIndex, Mark, Member, MemberState, Placement, Proposal, Rack, Shard,
-};
+use hotshard_map::{LastIndex, Member, MemberState, Placement, Proposal, Rack};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
@@ -19,11 +16,6 @@ impl Leader {
     pub fn request(&mut self, request: Request, view: View) -> Answer {
         let is_draining = |server| view.map.servers.get(&server).map(|row| row.draining);
         match request {
-            Request::Bridge(last_server) => {
-                Ok(self.freeze(true, Step::Bridge { last_server }, view))
-            }
-            Request::Unbridge => Ok(self.freeze(false, Step::Unbridge, view)),
-            _ if view.state.is_bridged() => Err(Refusal::Bridged),
             Request::AddServer(address) => self.add_server(address, view),
             Request::BeginDrain(server) if is_draining(server) == Some(true) => Ok(Progress::Done),
             Request::FinishDrain(server) if is_draining(server) == Some(false) => {
@@ -38,8 +30,8 @@ impl Leader {
             Request::RemoveServer { address, lose_data } => {
                 self.remove_server(address, lose_data, view)
             }
-            Request::AcceptLoss { give_up_servers, waited, saved } => {
-                self.accept_loss(give_up_servers, waited, saved, view)
+            Request::AcceptLoss { give_up_servers, waited } => {
+                self.accept_loss(give_up_servers, waited, view)
             }
             Request::ConfirmServers { waited } => {
                 self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
@@ -106,11 +98,6 @@ impl Leader {
         };
         if view.is_forked {
             return Err(Refusal::MayBeInUse(vec![row.address.clone()]));
-        }
-        if let Some(refusal) =
-            stalled_upgrade(view).filter(|_| left_on(server, view) != Progress::Pending(0))
-        {
-            return Err(refusal);
         }
         let revision = view.state.roster.revision;
         if !row.draining && self.may_drain(server, view)? {
@@ -206,27 +193,11 @@ impl Leader {
     }
 }
 
-/// Nothing of a shard can be moved while its tables or its log of an earlier release lack their second replica.
-fn stalled_upgrade(view: View) -> Option<Refusal> {
-    let is_down = |it: &Extent| !view.map.servers[&it.server].up;
-    let logs = view.map.all_segments().filter(|(_, row)| row.replicas.iter().any(is_down));
-    let writers = BTreeSet::from_iter(logs.filter_map(|(_, row)| row.state.writer()));
-    let is_stalled = |Shard { tables, placement, .. }: &&Shard| {
-        tables.await_acceptance()
-            || tables.is_former() && tables.all_replicas().any(|it| is_down(&it))
-            || view.map.is_marked(Mark::Footerless(placement.steward))
-                && writers.contains(&placement.steward)
-    };
-    let shards = view.map.shards.iter().filter(is_stalled).count() as u64;
-    (shards > 0).then_some(Refusal::StalledUpgrade(shards))
-}
-
 fn left_on(server: ServerId, view: View) -> Progress {
     Progress::Pending(view.state.left_on(server))
 }
 
-/// Where another process would show that this server is gone. An earlier release did not store where a
-/// name led, and then nothing can show it.
+/// Where another process would show that this server is gone.
 fn socket_of(server: ServerId, view: View) -> Option<SocketAddr> {
     let listed = view.map.servers[&server].address.parse().ok();
     listed.or(view.state.sockets.get(&server).copied())

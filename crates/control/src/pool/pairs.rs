@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::{Extent, Map, Rules, Tables};
+use hotshard_map::{Extent, Map, Tables};
 
 use super::sides::{sides_are_even, sides_matter};
 use super::{Pool, Supply};
@@ -147,15 +147,13 @@ impl Pool {
         let best = *others.peek()?;
         // A side that is fuller gets ahead of its share, and is then passed over. One that is smaller
         // always would, so it gets no slack.
-        let is_even = map.before(Rules::V0_4) || sides_are_even(map);
-        let least_credit = if is_even { -MOST_TURNS / 2 * ONE } else { 0 };
+        let least_credit = if sides_are_even(map) { -MOST_TURNS / 2 * ONE } else { 0 };
         let suits = |(against, id): &(Drawbacks, ServerId)| {
             map.side_of(*id) != map.side_of(first)
                 && *against == best.0
                 && self.arenas[id].credit > least_credit
         };
-        let servers = Vec::from_iter(order.iter().map(|(_, id)| *id));
-        Some(others.find(suits).filter(|_| sides_matter(map, &servers)).unwrap_or(best).1)
+        Some(others.find(suits).filter(|_| sides_matter(map)).unwrap_or(best).1)
     }
 
     /// Gives a server turns that it takes from the others in equal parts.
@@ -221,7 +219,7 @@ impl Pool {
     pub fn take_tables(&mut self, map: &Map, bytes: u64, haunts: &Haunts) -> Option<[Extent; 2]> {
         self.draws += 1;
         let mut order = self.by_table_share(map);
-        if !map.before(Rules::V0_5) && order.len() >= SERVERS_FOR_HAUNTS {
+        if order.len() >= SERVERS_FOR_HAUNTS {
             let most = self.most_share(map, order[0], bytes);
             order.sort_by_cached_key(|id| {
                 Reverse(haunts.0.get(id).filter(|_| self.table_share(map, *id, 0) < most))
@@ -259,9 +257,7 @@ impl Pool {
         let most = self.most_share(map, lightest, bytes);
         let across = all.iter().copied().find(|id| map.side_of(*id) != map.side_of(beside));
         let suits = |id: &ServerId| {
-            !map.before(Rules::V0_4)
-                && sides_matter(map, all)
-                && (self.table_share(map, *id, 0) < most || sides_are_even(map))
+            sides_matter(map) && (self.table_share(map, *id, 0) < most || sides_are_even(map))
         };
         Some(across.filter(suits).unwrap_or(lightest))
     }
@@ -296,11 +292,6 @@ impl Pool {
 
     fn site_has_room(&self, server: ServerId, bytes: u64) -> bool {
         self.arenas[&server].site.holes.find(bytes).is_some()
-    }
-
-    /// Whether both replicas of a table would go to sites, and so take nothing from the supply.
-    pub fn sites_have_room(&self, map: &Map, bytes: u64) -> bool {
-        self.usable(map).filter(|(id, ..)| self.site_has_room(*id, bytes)).count() >= 2
     }
 
     pub fn take_table(&mut self, server: ServerId, bytes: u64) -> Extent {

@@ -1,7 +1,6 @@
 //! When the two replicas of something go to different sides.
 
-use hotshard_format::ids::ServerId;
-use hotshard_map::{Map, Rules, Side};
+use hotshard_map::Map;
 
 use super::supply::pairs;
 use super::usable;
@@ -18,15 +17,8 @@ pub(crate) fn sides_are_even(map: &Map) -> bool {
     by_side.min(by_domain) >= half - half / UNMATCHED
 }
 
-/// Whether sides have a say among these servers. The steps of an older release's log must place segments
-/// as that release did.
-pub(super) fn sides_matter(map: &Map, servers: &[ServerId]) -> bool {
-    let left = servers.iter().filter(|id| map.side_of(**id) == Some(Side::Left)).count();
-    if map.before(Rules::V0_4) {
-        return map.settings.pool_format >= 2
-            && map.servers.len() >= 6
-            && 2 * left == servers.len();
-    }
+/// Whether sides have a say in the pool.
+pub(super) fn sides_matter(map: &Map) -> bool {
     // Three servers that fill evenly have no choice: each pair of them shares a third.
     map.servers.values().filter(|row| usable(row)).count() > 3
 }

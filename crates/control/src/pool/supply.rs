@@ -153,24 +153,15 @@ impl Pool {
 
     /// The room that one replica of every table takes, in segments.
     fn table_blocks(&self, map: &Map) -> u64 {
-        self.table_blocks_with(0, map)
-    }
-
-    fn table_blocks_with(&self, more: u64, map: &Map) -> u64 {
         let bytes: u64 = self.arenas.values().map(|arena| arena.table_bytes).sum();
-        (bytes + 2 * more).div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
+        bytes.div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
     }
 
     /// The segments for records that all servers have, unless they are draining. One that is down will be
     /// back, or be replaced.
     pub fn room_with_all(&self, map: &Map, crew: Crew) -> i64 {
-        self.room_beside_drafts(0, map, crew)
-    }
-
-    /// The same, with further tables of so many bytes for each replica.
-    pub fn room_beside_drafts(&self, bytes: u64, map: &Map, crew: Crew) -> i64 {
         let staying = map.servers.iter().filter(|(_, row)| !row.draining).map(|(id, _)| *id);
-        room_beside(self.table_blocks_with(bytes, map), &regions(map, staying), map, crew)
+        room_beside(self.table_blocks(map), &regions(map, staying), map, crew)
     }
 
     /// The segments for records that the usable servers would have in these domains.
@@ -228,10 +219,9 @@ impl Pool {
         let block = u64::from(map.settings.segment_bytes).max(1);
         let free: u64 = self.usable(map).map(|(_, arena, _)| arena.holes.blocks()).sum();
         let capacity = self.pairs(map, |_, it, size| (size - it.table_bytes) / block);
-        // A node with no index budget never opens a segment, but releases up to 0.2.0 kept room for it.
-        let counts_all = map.settings.pool_format < 3;
+        // A node with no index budget never opens a segment.
         let members = map.members.values();
-        let members = members.filter(|row| counts_all || row.applicant.index_budget > 0).count();
+        let members = members.filter(|row| row.applicant.index_budget > 0).count();
         let recovering = map.recoveries.values().filter(|row| !row.done).count();
         let (deep, reserve) = reserves(capacity, (members + recovering) as u64);
         let kept = deep.midpoint(reserve);

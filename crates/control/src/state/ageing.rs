@@ -10,7 +10,7 @@ impl State {
     fn edit_ageing(&mut self, edit: impl FnOnce(&mut Ageing)) {
         let mut ageing = self.map.ageing;
         edit(&mut ageing);
-        if ageing != self.map.ageing && !self.before_format(3) {
+        if ageing != self.map.ageing {
             self.change(Change::Ageing(ageing));
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{Epoch, Incarnation, ShardId};
-use hotshard_map::{Bequest, BequestKind, Mark, Placement, Rules, Shard, Stranded};
+use hotshard_map::{Bequest, BequestKind, Mark, Placement, Shard, Stranded};
 
 use super::State;
 
@@ -76,9 +76,6 @@ impl State {
     }
 
     fn strand(&mut self, id: ShardId, row: &Shard, holder: Incarnation, is_unchanged: bool) {
-        if self.map.before(Rules::V0_5) {
-            return;
-        }
         if self.map.can_load(&row.tables) {
             self.former_holders.insert(id, (holder, row.epoch));
         } else {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{Berth, Change, Domain, Map, Member, Rack, Rules, Server, Side};
+use hotshard_map::{Berth, Change, Domain, Map, Member, Rack, Server, Side};
 
 use super::State;
 
@@ -46,9 +46,6 @@ impl State {
     /// Follows each command that adds, labels or removes a server. A server that changes sides has its
     /// replicas beside their twins until they are moved, so as few do as it takes, the newest first.
     pub(super) fn deal_sides(&mut self) {
-        if self.map.before(Rules::V0_4) {
-            return;
-        }
         let seat = |(&id, row): (&ServerId, &Server)| Seat {
             id,
             rack: row.berth.rack,

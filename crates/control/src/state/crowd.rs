@@ -14,7 +14,7 @@ impl State {
         let Crew { members, stewards } = self.crew;
         let has_grown =
             self.able().count() as u64 > members || self.holdings.len() as u64 > stewards;
-        if !has_grown || self.before_format(3) {
+        if !has_grown {
             return;
         }
         let now = self.present_crew();

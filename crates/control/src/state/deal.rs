@@ -99,14 +99,12 @@ impl State {
         let mut formed = self.clone();
         let mut dealer = Dealer::new(self, hints);
         let (buckets, mut haunts) = (self.map.settings.first_buckets, BTreeMap::<_, Haunts>::new());
-        let mut sample = Tables::new(self.next_version(), buckets, []);
-        sample.generation = self.generation_of(&sample, None);
+        let sample = Tables::new(self.next_version(), buckets, []);
         for id in (0..self.map.settings.shards).map(ShardId) {
             let placement = dealer.deal(sample.index_bytes(), 0, true);
             let haunts = haunts.entry(placement.steward).or_default();
-            let mut tables = formed.new_tables(buckets, haunts)?;
+            let tables = formed.new_tables(buckets, haunts)?;
             haunts.add(&tables);
-            tables.generation = self.generation_of(&tables, None);
             let none = MapVersion(0);
             let row = Shard {
                 placement,
@@ -118,7 +116,7 @@ impl State {
                 start: 0,
             };
             formed.put_shard(id, row);
-            formed.set_mark(Mark::Unwritten(id), !self.before_format(3));
+            formed.set_mark(Mark::Unwritten(id), true);
         }
         Some(formed)
     }

@@ -18,15 +18,13 @@ pub(crate) struct Drained {
 
 impl State {
     pub(super) fn release_server(&mut self, id: ServerId) {
-        if !self.before_format(3) {
-            remember(&mut self.drained.servers, id);
-        }
+        remember(&mut self.drained.servers, id);
         self.remove_server(id);
     }
 
     pub(super) fn depart(&mut self, id: Incarnation) {
         let leaves = self.map.members[&id].state == hotshard_map::MemberState::Draining;
-        if leaves && !self.before_format(3) {
+        if leaves {
             remember(&mut self.drained.nodes, id);
         }
         self.remove_member(id);

@@ -3,18 +3,16 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::{MapVersion, ServerId};
-use hotshard_map::{CIRCLE, Change, Circle, Circles, Map, Rules};
+use hotshard_map::{CIRCLE, Change, Circle, Circles, Map};
 
 use super::State;
 
 impl State {
     /// Every member has confirmed this version.
     pub(super) fn settle(&mut self, version: MapVersion) {
-        let mut version = version.min(self.map.version);
-        if !self.map.before(Rules::V0_4) {
-            self.map.globals.floor = self.map.floor_by_members(version);
-            version = self.map.settled_by(version);
-        }
+        let version = version.min(self.map.version);
+        self.map.globals.floor = self.map.floor_by_members(version);
+        let version = self.map.settled_by(version);
         self.map.globals.settled = version.max(self.map.globals.settled);
     }
 
@@ -24,7 +22,7 @@ impl State {
 
     /// Follows the servers in use, and forgets the circles that the floor has passed.
     pub(super) fn follow_circles(&mut self) {
-        if self.map.before(Rules::V0_4) || !self.formed() {
+        if !self.formed() {
             return;
         }
         let (current, Circles { current: old, mut former }) =

@@ -13,9 +13,7 @@ use super::State;
 impl State {
     /// Returns the barrier that the heir waits for.
     pub(super) fn hand_over(&mut self, id: ShardId, giver: Incarnation) -> MapVersion {
-        if !self.before_format(3) {
-            self.givers.insert(id, giver);
-        }
+        self.givers.insert(id, giver);
         self.barrier()
     }
 

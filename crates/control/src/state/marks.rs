@@ -1,7 +1,7 @@
 //! Sets and clears the map's marks, which outlast a leader because they are replicated.
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Mark, Place, Rules, Segment};
+use hotshard_map::{Change, Mark, Place, Segment};
 
 use super::{Homes, State};
 
@@ -22,12 +22,6 @@ impl State {
         if self.stewarded(from, id, epoch).is_some() {
             self.set_mark(Mark::LostSlots(id), true);
             self.set_mark(Mark::Unsettled(id), false);
-        }
-    }
-
-    pub(super) fn blame(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, server: ServerId) {
-        if self.stewarded(from, id, epoch).is_some() && self.map.is_marked(Mark::LostSlots(id)) {
-            self.set_mark(Mark::Blamed(id, server), true);
         }
     }
 
@@ -62,7 +56,7 @@ impl State {
     fn is_replaced(&self, server: ServerId, place: Place) -> bool {
         let Place::Segment(id) = place else { return false };
         let is_elsewhere = |row: &Segment| !Homes::of(&row.replicas).include(server);
-        !self.map.before(Rules::V0_4) && self.map.segment(id).is_some_and(is_elsewhere)
+        self.map.segment(id).is_some_and(is_elsewhere)
     }
 
     /// A replica is needed only until its server is back. If that is gone instead, a record is lost.
@@ -93,7 +87,6 @@ impl State {
             if self.stewarded(from, id, epoch).is_none() {
                 continue;
             }
-            self.set_mark(Mark::Unchecked(id), false);
             self.set_mark(Mark::Unwritten(id), false);
             self.set_mark(Mark::Doubtful(id), false);
             self.set_mark(Mark::Unsettled(id), false);
@@ -103,10 +96,6 @@ impl State {
             }
             if is_whole && self.map.is_marked(Mark::LostSlots(id)) {
                 self.set_mark(Mark::LostSlots(id), false);
-                let is_own = |mark: &Mark| matches!(*mark, Mark::Blamed(shard, _) if shard == id);
-                for mark in Vec::from_iter(self.map.marks.iter().copied().filter(is_own)) {
-                    self.set_mark(mark, false);
-                }
                 self.note_accepted_damage();
                 self.note_forfeit();
             }

@@ -47,7 +47,7 @@ impl State {
         // A node with neither a log nor shards leaves no work. Its seat must not wait for a
         // recoverer, which may need a seat itself.
         let is_bare = allocations == 0 && self.holding(id).shards() == 0;
-        let done = !self.formed() || is_bare && !self.before_format(3);
+        let done = !self.formed() || is_bare;
         let tail = done.then(Tail::default);
         let recovery =
             Recovery { seat, trim, recoverer: None, attempt: 0, room: Vec::new(), tail, done };

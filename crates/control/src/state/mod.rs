@@ -4,7 +4,7 @@
 mod ageing;
 mod bequests;
 mod berths;
-mod bridge;
+mod bridged;
 mod census;
 mod crowd;
 mod deal;
@@ -19,20 +19,18 @@ mod recovery;
 mod segments;
 mod servers;
 mod shards;
+mod snapshot;
 mod stale;
 mod starts;
 #[cfg(test)]
 mod tests;
 mod twins;
-mod upgrade;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{
-    Border, Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
-};
+use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -74,8 +72,6 @@ pub struct State {
     givers: BTreeMap<ShardId, Incarnation>,
     /// Both replicas may lie in one rack, since there is no second one or it has too little room.
     pub(crate) racks_are_waived: bool,
-    /// Only for the logs of releases up to 0.3.0: the version that last turned each shard owned.
-    turned_owned: BTreeMap<ShardId, MapVersion>,
     /// The most that each member adds to its batches' numbers.
     leads: BTreeMap<Incarnation, u64>,
     /// For each evicted node that still has shards, the start that they will get.
@@ -84,9 +80,6 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
-    /// See [`bridge`]. A snapshot says it in its header.
-    #[serde(skip)]
-    is_bridged: bool,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -141,8 +134,6 @@ struct Effects {
     regroups: bool,
     /// A server has come, gone or been labelled.
     redeals: bool,
-    /// The state is to be frozen after this command, if it is still clean.
-    bridges: bool,
 }
 
 impl State {
@@ -159,17 +150,12 @@ impl State {
         &mut self,
         command: Command,
     ) -> (Option<Delta>, Vec<ShardId>) {
-        if self.is_bridged {
-            self.is_bridged = !command.steps.contains(&Step::Unbridge);
-            return (None, Vec::new());
-        }
         let globals = self.map.globals;
         for step in command.steps {
             self.step(step, &command.hints);
             self.follow_servers();
         }
         self.finish_round();
-        self.review_uncleaned();
         self.drop_useless_twins();
         self.release_kept();
         self.bound_feed();
@@ -189,8 +175,7 @@ impl State {
         self.note_crew();
         self.guard_reserve();
 
-        let Effects { mut changes, moved, bridges, .. } = std::mem::take(&mut self.effects);
-        self.is_bridged = bridges && self.round.is_none() && self.leftovers().is_empty();
+        let Effects { mut changes, moved, .. } = std::mem::take(&mut self.effects);
         if self.map.globals != globals {
             changes.push(Change::Globals(self.map.globals));
         }
@@ -249,14 +234,11 @@ impl State {
             Step::Locate { server, socket } => self.locate(server, socket),
             Step::Sight { address, incarnation } => self.sight(address, incarnation),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
-            Step::Adopt(rules) => self.adopt(rules),
-            Step::Upgrade { pool_format } => self.upgrade(pool_format),
-            Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
-            Step::AcceptDamage => {
-                self.note_accepted_damage();
-                self.accept_former_tables();
+            Step::Adopt(version) => {
+                self.map.globals.cluster_version = version.max(self.map.globals.cluster_version);
             }
-            Step::RuleOnTables(rulings) => self.rule_on_tables(&rulings),
+            Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
@@ -268,13 +250,10 @@ impl State {
             }
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
-            Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::Restore(step) => self.restore_step(step),
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),
-            Step::Bridge { last_server } => self.bridge(last_server),
-            Step::Unbridge => {}
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
                 if let Some(arena) = self.pool.arenas.get_mut(&server) {
@@ -294,12 +273,6 @@ impl State {
             }
             Proposal::Footed { segments, .. } => self.footed(from, &segments),
             Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
-            Proposal::Reshape { shard, epoch, placement, adopt } => {
-                self.reshape(from, (shard, epoch, 0), placement, adopt);
-            }
-            Proposal::Bequeath { shard, epoch, placement, sees_table } => {
-                self.bequeath(from, (shard, epoch, 0), placement, sees_table);
-            }
             Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start, fed } => {
                 let was_steward = self.stewarded(from, shard, epoch).is_some();
                 match sees_table {
@@ -323,9 +296,6 @@ impl State {
             Proposal::Room { evicted, attempt, segments, avoid } => {
                 self.room(from, evicted, attempt, segments, &avoid);
             }
-            Proposal::Decide { evicted, attempt, tail } => {
-                self.decide(from, evicted, attempt, (tail, Border::Lost))
-            }
             Proposal::EndLog { evicted, attempt, tail, border } => {
                 self.decide(from, evicted, attempt, (tail, border))
             }
@@ -335,10 +305,8 @@ impl State {
             Proposal::Rack(rack) => self.label_member(from, rack),
             Proposal::Depart => self.depart(from),
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
-            Proposal::Blame { shard, epoch, server } => self.blame(from, shard, epoch, server),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
             Proposal::FalseFloor { server, word } => self.false_floor(server, word),
-            Proposal::Unconvertible(_) => {}
             Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Needed { server, place } => self.needed(server, place),
             Proposal::Renewed { shards } => self.renewed(from, &shards),

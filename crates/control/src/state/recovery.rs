@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Border, Change, Mark, Recovery, Rules, SegmentState, Span, Tail};
+use hotshard_map::{Border, Change, Recovery, SegmentState, Span, Tail};
 
 use super::State;
 use crate::command::Hints;
@@ -55,8 +55,8 @@ impl State {
         avoid: &[ServerId],
     ) {
         let Some(mut row) = self.undecided(from, evicted, attempt) else { return };
-        let (supply, older) = (self.supply(), self.before_format(3));
-        let may_spare = older || supply.free >= u64::from(segments) + supply.kept;
+        let supply = self.supply();
+        let may_spare = supply.free >= u64::from(segments) + supply.kept;
         let avoid = (0..if may_spare { segments } else { 0 }).map(|_| avoid);
         let Some(room) = self.open_segments(SegmentState::Pinned(evicted), avoid) else { return };
         self.retire_room(&mut row);
@@ -127,16 +127,9 @@ impl State {
         let lost = tail.lost || tail.records.iter().any(gone);
         let left = self.map.all_shards().filter(|(_, shard)| shard.placement.steward == evicted);
         let left: Vec<ShardId> = left.map(|(id, _)| id).collect();
-        let is_settled =
-            |id: &ShardId| self.map.shards[id.index()].retabled <= self.map.globals.settled;
-        let may_deal = match self.map.before(Rules::V0_4) {
-            true => left.iter().all(is_settled),
-            false => self.map.is_out_of_sight(evicted, self.map.globals.floor),
-        };
-        if !may_deal {
+        if !self.map.is_out_of_sight(evicted, self.map.globals.floor) {
             return;
         }
-        self.doubt_footerless_log(evicted);
         let open = self.map.all_segments().filter(|(_, s)| s.state == SegmentState::Open(evicted));
         for id in open.map(|(id, _)| id).collect::<Vec<SegmentId>>() {
             self.seal(id);
@@ -151,7 +144,6 @@ impl State {
         for id in row.room.clone() {
             self.seal(id);
         }
-        self.set_mark(Mark::Footerless(evicted), false);
         self.change(Change::Recovery(evicted, None));
     }
 

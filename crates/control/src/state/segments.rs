@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Extent, Map, Member, Rules, Segment, SegmentState, Space};
+use hotshard_map::{Change, Extent, Map, Member, Segment, SegmentState, Space};
 use serde::{Deserialize, Serialize};
 
 use super::{Homes, Kind, State};
@@ -33,10 +33,7 @@ impl State {
         // The reserve is given out one segment at a time, so that no node can hoard it.
         let most = supply.free.saturating_sub(supply.reserve).max(1);
         let avoid = &avoid[..avoid.len().min(most as usize)];
-        // Older releases kept the deep reserve for recoveries, and then for their heirs' first segments.
-        let first = ordinal == 0 && self.map.recoveries.values().all(|row| row.done);
-        let room = !self.before_format(3) || supply.free > supply.deep || first;
-        if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
+        if !self.formed() || self.map.members[&from].allocations != ordinal {
             return;
         }
         let has_choice = self.pool.has_choice(&self.map, supply);
@@ -55,8 +52,7 @@ impl State {
         if self.formed() && self.map.globals.space.has_room() && supply.free <= supply.reserve {
             self.map.globals.space = Space::Tight;
         }
-        self.map.globals.scarce =
-            self.formed() && supply.free <= supply.last && !self.map.before(Rules::V0_5);
+        self.map.globals.scarce = self.formed() && supply.free <= supply.last;
     }
 
     /// Opens one segment for each list of servers to avoid, or none at all.
@@ -91,9 +87,8 @@ impl State {
         }
     }
 
-    /// An older release wrote no footers.
     pub(super) fn note_footed(&mut self, id: SegmentId) {
-        if !self.map.is_footed(id) && !self.before_format(3) {
+        if !self.map.is_footed(id) {
             self.change(Change::Footed(id));
         }
     }
@@ -200,10 +195,8 @@ impl State {
 
     /// Tells dumps, and whatever else spans this version, that keys may have vanished.
     pub(super) fn note_forfeit(&mut self) {
-        if !self.before_format(3) {
-            self.change(Change::LastForfeit(self.next_version()));
-            self.note_accepted_loss();
-        }
+        self.change(Change::LastForfeit(self.next_version()));
+        self.note_accepted_loss();
     }
 
     fn note_end_of_forfeit(&mut self, round: &Round) {
@@ -229,7 +222,7 @@ impl State {
             return;
         };
         for id in shards {
-            if self.map.shards.get(id.index()).is_some_and(|row| self.map.cleaner_of(row) == from) {
+            if self.map.shards.get(id.index()).is_some_and(|row| row.placement.steward == from) {
                 present.pending.remove(id);
             }
         }

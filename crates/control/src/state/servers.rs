@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
-use hotshard_map::{Berth, Change, Rules, Segment, Server, Side, Tables};
+use hotshard_map::{Berth, Change, Segment, Server, Side, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
@@ -193,8 +193,7 @@ impl State {
     /// The replicas that a drain of the server waits for. Those that only ledgers need count while repair would copy them.
     pub(crate) fn left_on(&self, id: ServerId) -> u64 {
         let retained = crate::repair::retained(&self.map).filter(|homes| homes.include(id));
-        let retained = if self.map.before(Rules::V0_5) { 0 } else { retained.count() as u64 };
-        self.census.count_on([id], |_, _| true) + retained
+        self.census.count_on([id], |_, _| true) + retained.count() as u64
     }
 
     /// The servers that are up and draining, each with the replicas that it still has.
@@ -262,7 +261,7 @@ impl State {
         self.edit_shards(
             |row| Homes::of(&row.tables.replicas).include(server),
             |state, row| {
-                let replica = row.unmap_table(server, &state.map);
+                let replica = row.unmap_table(server);
                 state.retire_tables(&Tables::new(row.tables.born, row.tables.buckets, replica));
             },
         );

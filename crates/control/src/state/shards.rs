@@ -3,7 +3,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Extent, Map, Placement, Rules, Shard, Tables};
+use hotshard_map::{Extent, Map, Placement, Shard, Tables};
 
 use super::{Kind, State};
 use crate::pool::{Content, Haunts, usable};
@@ -26,7 +26,7 @@ impl State {
         if row.draft.is_some() || buckets == 0 {
             return;
         }
-        let kept = survivor(&row.tables, &self.map).filter(|_| self.map.settings.pool_format >= 2);
+        let kept = survivor(&row.tables, &self.map);
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
         let both = needs_both.then(|| self.draft_both(from, buckets, row.tables.buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
@@ -35,7 +35,10 @@ impl State {
     }
 
     fn put_draft(&mut self, id: ShardId, row: Shard, mut draft: Tables) {
-        draft.generation = self.generation_of(&draft, Some(&row.tables));
+        // A draft of one replica must match the table that it joins.
+        if draft.replicas.len() == 1 {
+            draft.generation = row.tables.generation;
+        }
         self.put_shard(id, Shard { draft: Some(draft), ..row });
     }
 
@@ -46,15 +49,9 @@ impl State {
         let own = self.map.shards.iter().filter(|row| row.placement.steward == steward);
         own.take(SAMPLE).for_each(|row| haunts.add(row.draft.as_ref().unwrap_or(&row.tables)));
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
-        let blocks = bytes / u64::from(self.map.settings.segment_bytes);
-        if !self.before_format(3) {
-            // Tables that take less than one of the old ones soon give back what they take.
-            let least = if buckets <= old / 2 { (supply.deep / 2).max(1) } else { supply.kept };
-            return self.leaving(least, bytes, |state| state.new_tables(buckets, &haunts));
-        }
-        let room =
-            supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
-        room.then(|| self.new_tables(buckets, &haunts))?
+        // Tables that take less than one of the old ones soon give back what they take.
+        let least = if buckets <= old / 2 { (supply.deep / 2).max(1) } else { supply.kept };
+        self.leaving(least, bytes, |state| state.new_tables(buckets, &haunts))
     }
 
     /// Takes room for tables, unless that turns out to cost segments which deletes and cleaning need.
@@ -72,7 +69,7 @@ impl State {
     ) -> Option<T> {
         let free = self.supply().free;
         let most_cost = 2 * (bytes / u64::from(self.map.settings.segment_bytes) + 2);
-        if free >= kept + most_cost || self.before_format(3) {
+        if free >= kept + most_cost {
             return take(self);
         }
         let before = self.pool.clone();
@@ -85,8 +82,7 @@ impl State {
 
     fn draft_one(&mut self, tables: &Tables, beside: ServerId) -> Option<Tables> {
         let supply = self.supply();
-        let least =
-            if self.before_format(3) { supply.deep / 2 } else { supply.kept.min(supply.free) };
+        let least = supply.kept.min(supply.free);
         let replica = self.sparing(tables.bytes(), |state| {
             state.pool.take_second_table(&state.map, tables.bytes(), beside, least)
         })?;
@@ -118,7 +114,7 @@ impl State {
         if free
             && self.may_propose(row.placement.steward)
             && homes.into_iter().all(takes)
-            && (self.map.has_pair(homes.into_iter()) || self.map.before(Rules::V0_4))
+            && self.map.has_pair(homes.into_iter())
             && let Some(replicas) = self.sparing(bytes, take)
         {
             let draft = Tables::new(self.next_version(), buckets, replicas);
@@ -170,7 +166,7 @@ impl State {
         }
         let giver = self.map.members.get(&old.placement.steward);
         let could_stay = giver.is_some_and(|giver| giver.takes_shards());
-        if !stays && could_stay && !self.map.can_load(tables) && !self.before_format(3) {
+        if !stays && could_stay && !self.map.can_load(tables) {
             return false;
         }
         if !placement.owned {
@@ -190,9 +186,7 @@ impl State {
             || old.tables.replicas.iter().any(|table| !row.tables.replicas.contains(table));
         let has_heir =
             old.placement.steward != row.placement.steward && upheld(Rule::HeirAfterFloor);
-        if self.map.before(Rules::V0_4) {
-            self.raise_released_barriers(id, &mut row);
-        } else if loses_table || has_heir {
+        if loses_table || has_heir {
             row.retabled = self.barrier();
             self.map.globals.last_retabling = row.retabled;
         }

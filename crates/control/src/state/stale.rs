@@ -53,14 +53,13 @@ impl State {
         let version = self.next_version();
         self.edit_shards(
             |row| row.tables.all_replicas().any(|replica| replica.server == server),
-            |state, row| {
+            |_, row| {
                 let tables = &mut row.tables;
                 if let Some(stale) = tables.stale.iter_mut().find(|it| it.replica.server == server)
                 {
                     stale.left = version;
                 } else if tables.all_replicas().count() > 1 {
-                    let replica =
-                        row.unmap_table(server, &state.map).expect("a table is current or stale");
+                    let replica = row.unmap_table(server).expect("a table is current or stale");
                     let (epoch, writers) = (row.epoch, Writers::only(row.placement.steward));
                     let stale = Stale { replica, since: version, epoch, left: version, writers };
                     row.tables.stale.push(stale);

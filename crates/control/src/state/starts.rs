@@ -7,7 +7,7 @@
 use hotshard_format::batch::HEAD;
 use hotshard_format::ids::Incarnation;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Rules, SegmentState, Shard};
+use hotshard_map::{SegmentState, Shard};
 
 use super::State;
 
@@ -15,9 +15,7 @@ impl State {
     /// Allows for the lead that the row asks of its steward.
     pub(super) fn note_start(&mut self, row: &Shard) {
         let steward = row.placement.steward;
-        if let Some(member) = self.map.members.get(&steward)
-            && !self.map.before(Rules::V0_4)
-        {
+        if let Some(member) = self.map.members.get(&steward) {
             let lead = self.leads.entry(steward).or_default();
             *lead = row.lead_at(member.trim).max(*lead);
         }
@@ -27,7 +25,7 @@ impl State {
     /// that can lie in its log, so also above its watermarks, and no lower than what a replay swaps in.
     pub(super) fn bound_versions(&mut self, evicted: Incarnation) {
         let lead = self.leads.remove(&evicted).unwrap_or_default();
-        if self.holding(evicted).shards() > 0 && !self.map.before(Rules::V0_4) {
+        if self.holding(evicted).shards() > 0 {
             let open =
                 self.map.all_segments().filter(|it| it.1.state == SegmentState::Open(evicted));
             let bytes = open.count() as u64 * u64::from(self.map.settings.segment_bytes);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{BatchNumber, Epoch, ServerId};
-use hotshard_map::{Applicant, Extent, Placement, Rules, SegmentState, Settings, Span, Tail};
+use hotshard_map::{Applicant, Extent, Placement, SegmentState, Settings, Span, Tail};
 use hotshard_wire::region::FIRST_EXTENT;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -36,7 +36,7 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
         3 | 4 => Step::Evicted(member?),
         5 => Step::Reassign { evicted: *recovery?.0, attempt: recovery?.1.attempt },
         6 => Step::Forget(*recovery?.0),
-        7 if c < 32 && !map.before(Rules::V0_4) => Step::Proposal(
+        7 if c < 32 => Step::Proposal(
             member?,
             Proposal::Floor(MapVersion(map.version.0.saturating_sub(b as u64 % 3))),
         ),
@@ -78,10 +78,11 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let (attempt, avoid) = (row.attempt, server.into_iter().collect());
             let proposal = match b % 3 {
                 0 => Proposal::Room { evicted, attempt, segments: c as u32 % 6, avoid },
-                1 => Proposal::Decide {
+                1 => Proposal::EndLog {
                     evicted,
                     attempt,
                     tail: Tail { lost: c == 0, ..Tail::default() },
+                    border: hotshard_map::Border::Lost,
                 },
                 _ => Proposal::Recovered { evicted },
             };
@@ -127,7 +128,15 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let adopt = draft.as_ref().map(|draft| draft.born).filter(|_| c % 5 > 0);
             let proposal = match kind % 3 {
                 0 => Proposal::Draft { shard, epoch: *epoch, buckets: c as u32 % 24 },
-                1 => Proposal::Reshape { shard, epoch: *epoch, placement: wanted, adopt },
+                1 => Proposal::EndEpoch {
+                    shard,
+                    epoch: *epoch,
+                    placement: wanted,
+                    adopt,
+                    sees_table: None,
+                    start: 0,
+                    fed: Default::default(),
+                },
                 _ => Proposal::Cleaned {
                     round: map.globals.round?,
                     shards: (0..SHARDS + 1).map(ShardId).collect(),
@@ -147,17 +156,10 @@ fn command(steps: Vec<Step>) -> Command {
 }
 
 fn formed() -> State {
-    formed_with(4)
+    with_servers(4)
 }
 
-/// A cluster of this release.
-pub(super) fn with_servers(count: usize) -> State {
-    let mut state = formed_with(count);
-    state.apply(command(state.steps_to_take_over()));
-    state
-}
-
-fn formed_with(servers: usize) -> State {
+pub(super) fn with_servers(servers: usize) -> State {
     let settings = Settings {
         cluster: 1,
         shards: SHARDS,
@@ -266,10 +268,7 @@ fn check_shard(old: &Shard, new: &Shard, map: &Map) {
     let loses_table = old.tables.replicas.iter().any(|table| !new.tables.replicas.contains(table));
     let is_handed_over = old.placement.steward != new.placement.steward
         && map.members.contains_key(&old.placement.steward);
-    let is_retabled = match map.before(Rules::V0_4) {
-        true => !old.placement.owned && old.tables.replicas.first() != new.tables.replicas.first(),
-        false => loses_table || old.placement.steward != new.placement.steward,
-    };
+    let is_retabled = loses_table || old.placement.steward != new.placement.steward;
     assert!(!is_retabled || new.retabled == map.version);
     let steward = new.placement.steward;
     assert!(!is_handed_over || new.handed_over == map.version);
@@ -293,7 +292,7 @@ fn check_rows(old: &Map, state: &State) {
     let seats: Vec<_> = map.members.values().map(|member| member.seat).chain(recovering).collect();
     assert_eq!(seats.iter().collect::<BTreeSet<_>>().len(), seats.len());
     assert!(old.globals.floor <= map.globals.floor);
-    assert!(map.globals.settled <= map.globals.floor || map.before(Rules::V0_4));
+    assert!(map.globals.settled <= map.globals.floor);
     for circle in &old.circles.current {
         assert!(map.circles.all().any(|kept| kept == circle), "the floor has not passed it");
     }
@@ -305,6 +304,17 @@ fn check_rows(old: &Map, state: &State) {
                 .is_none_or(|row| (&row.tail, &row.room) == (&was.tail, &was.room))
         );
     }
+    check_counts(state);
+    let all = uses(map);
+    for (id, arena) in &state.pool.arenas {
+        let used: u64 = all.iter().filter(|each| each.0 == *id).map(|each| each.2).sum();
+        assert_eq!(used + arena.free_bytes(), REGION - FIRST_EXTENT, "memory leaked");
+    }
+}
+
+/// What the state keeps beside the map agrees with that.
+pub(super) fn check_counts(state: &State) {
+    let map = &state.map;
     let oldest_stale = map.shards.iter().flat_map(|row| &row.tables.stale).map(|it| it.since).min();
     let mut census = Census::default();
     for (id, row) in map.all_segments() {
@@ -328,11 +338,6 @@ fn check_rows(old: &Map, state: &State) {
             .add(row.placement.owned, row.tables.index_bytes());
     }
     assert_eq!((&census, &holdings), (&state.census, &state.holdings));
-    let all = uses(map);
-    for (id, arena) in &state.pool.arenas {
-        let used: u64 = all.iter().filter(|each| each.0 == *id).map(|each| each.2).sum();
-        assert_eq!(used + arena.free_bytes(), REGION - FIRST_EXTENT, "memory leaked");
-    }
 }
 
 type Script = Vec<(u8, [usize; 3])>;
@@ -341,16 +346,11 @@ fn scripts() -> impl Strategy<Value = Script> {
     prop::collection::vec((0..44u8, [0..64usize, 0..64, 0..64]), 0..600)
 }
 
-/// The cluster is of the first release until this one takes it over, before the step with that number.
-fn keeps_the_invariants(script: Script, takeover: Option<usize>) -> Result<(), TestCaseError> {
+fn keeps_the_invariants(script: Script) -> Result<(), TestCaseError> {
     let mut state = formed();
     let mut follower = state.map.clone();
     let (mut auditor, mut past) = (Auditor::default(), Vec::new());
-    for (nth, (kind, numbers)) in script.into_iter().enumerate() {
-        if Some(nth) == takeover {
-            state.apply(command(state.steps_to_take_over()));
-            follower = state.map.clone();
-        }
+    for (kind, numbers) in script {
         let late = past.iter().rev().nth(numbers[0]).filter(|_| kind >= 40).cloned();
         let Some(step) = late.or_else(|| step(&state, kind, numbers)) else { continue };
         past.push(step.clone());
@@ -380,13 +380,9 @@ proptest! {
 
     #[test]
     fn any_order_of_steps_keeps_the_invariants(script in scripts()) {
-        keeps_the_invariants(script, None)?;
+        keeps_the_invariants(script)?;
     }
 
-    #[test]
-    fn so_it_does_across_an_upgrade(script in scripts(), takeover in 0..100usize) {
-        keeps_the_invariants(script, Some(takeover))?;
-    }
 }
 
 #[test]
@@ -414,7 +410,15 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
     let attempt = state.map.recoveries[&evicted].attempt;
     let steps = vec![
         Step::Join(Applicant { nonce: u64::MAX, address: String::new(), index_budget: u64::MAX }),
-        Step::Proposal(recoverer, Proposal::Decide { evicted, attempt, tail: Tail::default() }),
+        Step::Proposal(
+            recoverer,
+            Proposal::EndLog {
+                evicted,
+                attempt,
+                tail: Tail::default(),
+                border: hotshard_map::Border::Lost,
+            },
+        ),
         Step::Proposal(recoverer, Proposal::Recovered { evicted }),
     ];
     let hints = Hints { fit: fit.clone(), ..Hints::default() };
@@ -427,8 +431,7 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
 fn the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed() {
     let mut state = formed();
     let evicted = state.map.shards[0].placement.steward;
-    let upgrade = Step::Upgrade { pool_format: hotshard_format::POOL_FORMAT };
-    state.apply(command(vec![upgrade, Step::Evicting(evicted), Step::Evicted(evicted)]));
+    state.apply(command(vec![Step::Evicting(evicted), Step::Evicted(evicted)]));
     let row = state.map.recoveries[&evicted].clone();
     let propose = |proposal| command(vec![Step::Proposal(row.recoverer.unwrap(), proposal)]);
     let (attempt, avoid) = (row.attempt, Vec::new());
@@ -437,7 +440,12 @@ fn the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed() {
 
     let segment = state.map.recoveries[&evicted].room[0];
     let tail = Tail { records: vec![Span { segment, offset: 0, length: 64 }], ..Tail::default() };
-    state.apply(propose(Proposal::Decide { evicted, attempt: attempt + 1, tail }));
+    state.apply(propose(Proposal::EndLog {
+        evicted,
+        attempt: attempt + 1,
+        tail,
+        border: hotshard_map::Border::Lost,
+    }));
     state.apply(propose(Proposal::Recovered { evicted }));
     assert_eq!(state.map.footed, BTreeSet::from([segment]));
     state.apply(command(vec![Step::Forget(evicted)]));
@@ -485,18 +493,25 @@ fn the_reserve_outlasts_any_one_server_whatever_members_ask_to_avoid() {
     }
 }
 
-/// A cluster of this release, whose tables are a few segments long.
-fn upgraded_with_large_tables() -> State {
+/// A cluster whose tables are a few segments long.
+fn with_large_tables() -> State {
     let mut state = formed();
-    let upgrade = Step::Upgrade { pool_format: hotshard_format::POOL_FORMAT };
-    state.apply(command(vec![upgrade, Step::ServerGone(ServerId(4))]));
+    state.apply(command(vec![Step::ServerGone(ServerId(4))]));
     for shard in (0..SHARDS).map(ShardId) {
         let buckets = 2 * SEGMENT / hotshard_format::BUCKET_BYTES as u32;
         let Shard { epoch, placement, .. } = state.map.shards[shard.index()];
         let propose = |proposal| command(vec![Step::Proposal(placement.steward, proposal)]);
         state.apply(propose(Proposal::Draft { shard, epoch, buckets }));
         let adopt = state.map.shards[shard.index()].draft.as_ref().map(|draft| draft.born);
-        state.apply(propose(Proposal::Reshape { shard, epoch, placement, adopt }));
+        state.apply(propose(Proposal::EndEpoch {
+            shard,
+            epoch,
+            placement,
+            adopt,
+            sees_table: None,
+            start: 0,
+            fed: Default::default(),
+        }));
         assert_eq!(state.map.shards[shard.index()].tables.buckets, buckets);
     }
     state
@@ -504,7 +519,7 @@ fn upgraded_with_large_tables() -> State {
 
 #[test]
 fn no_table_takes_the_segments_that_deletes_need() {
-    let mut full = upgraded_with_large_tables();
+    let mut full = with_large_tables();
     while full.supply().free > full.supply().reserve {
         full.open_segments(SegmentState::Sealed, [&[][..]].into_iter());
     }
@@ -531,7 +546,6 @@ fn no_table_takes_the_segments_that_deletes_need() {
 fn a_drain_waits_for_what_is_kept_for_a_ledger_while_the_pool_has_room() {
     use hotshard_map::{FeedChange, Segment, Space};
     let mut state = with_servers(3);
-    state.adopt(Rules::LATEST);
     state.watch("3".to_owned(), true, state.roster.revision);
     state.add_server("3".to_owned(), 20_000, REGION);
     let server = state.roster.last_server;

@@ -5,24 +5,17 @@
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{
-    Change, Extent, FeedChange, Map, Mark, Rules, Segment, SegmentState, StubChange, Twin,
-};
+use hotshard_map::{Change, Extent, FeedChange, Mark, Segment, SegmentState, StubChange, Twin};
 
 use super::{Homes, Kind, State};
 use crate::pool::usable;
-
-/// Release 0.4.0 did not repair the segments that only ledgers need.
-fn repairable(id: SegmentId, map: &Map) -> Option<&Segment> {
-    if map.before(Rules::V0_5) { map.segment(id) } else { map.log_segment(id) }
-}
 
 impl State {
     /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
     /// counts is added to a sealed or kept segment, and a victim is about to be freed.
     pub(crate) fn staying_replica(&self, id: SegmentId) -> Option<Extent> {
         let map = &self.map;
-        let row = repairable(id, map).filter(|row| self.wants_twin(id, row))?;
+        let row = map.log_segment(id).filter(|row| self.wants_twin(id, row))?;
         let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
         let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
         self.best_replica(row).filter(|_| is_still && is_free)
@@ -48,7 +41,6 @@ impl State {
     pub(crate) fn is_kept_in_site(&self, row: &Segment) -> bool {
         matches!(row.state, SegmentState::Kept(_))
             && row.replicas.iter().any(|replica| self.pool.is_in_site(replica, &self.map))
-            && !self.map.before(Rules::V0_5)
     }
 
     /// Gives each segment a twin for its copier, where that leaves `least` segments free.
@@ -92,7 +84,7 @@ impl State {
     /// A barrier hurries every member. A block on a server that is down needs none of its own, since it waits
     /// for the one that the server's return raises.
     fn retire_replaced(&mut self, extent: Extent) {
-        if self.map.servers[&extent.server].up || self.map.before(Rules::V0_5) {
+        if self.map.servers[&extent.server].up {
             self.retire_block(extent);
         } else {
             self.retire_block_at(extent, self.next_version());
@@ -152,7 +144,7 @@ impl State {
             true => self.map.are_apart(stays.server, twin.extent.server),
             false => stays.server != twin.extent.server,
         };
-        let row = repairable(id, &self.map).filter(|row| self.wants_twin(id, row));
+        let row = self.map.log_segment(id).filter(|row| self.wants_twin(id, row));
         let has_server = self.map.servers.get(&twin.extent.server).is_some_and(usable);
         has_server
             && row.is_some_and(|row| self.best_replica(row).is_some_and(|stays| joins(row, stays)))

@@ -17,4 +17,3 @@ mod repair;
 mod room;
 mod shrinking;
 mod stranded;
-mod upgrades;

@@ -83,10 +83,7 @@ fn accept_loss_does_not_ask_for_servers_to_be_started_whose_names_lead_to_new_on
     cluster.run(ms(5000));
     let accept = |c: &mut Cluster, give_up_servers| {
         let now = c.now;
-        c.control().request(
-            Request::AcceptLoss { give_up_servers, waited: ms(5000), saved: Default::default() },
-            now,
-        )
+        c.control().request(Request::AcceptLoss { give_up_servers, waited: ms(5000) }, now)
     };
     let refusal = accept(&mut cluster, false).unwrap_err().to_string();
     assert!(refusal.contains("new processes") && refusal.contains("server-1"), "{refusal}");

@@ -259,7 +259,15 @@ fn advice_from_before_a_loss_moves_no_last_index() {
     let (shard, epoch) = (ShardId(shards[0].0 as _), cluster.map().shards[shards[0].0].epoch);
     let steward = cluster.nodes[(nth + 1) % 4].id.unwrap();
     let placement = Placement { steward, owned: true };
-    let proposals = vec![Proposal::Reshape { shard, epoch, placement, adopt: None }];
+    let proposals = vec![Proposal::EndEpoch {
+        shard,
+        epoch,
+        placement,
+        adopt: None,
+        sees_table: None,
+        start: 0,
+        fed: Default::default(),
+    }];
     cluster.control().received(LinkId(nth as _), ToCoordinator::Propose(id, proposals), now);
     assert_unmoved(&mut cluster, &shards);
     assert!(cluster.map().shards[shard.index()].epoch > epoch);
@@ -310,7 +318,7 @@ pub fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progr
     let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
     cluster.within(ms(5000), |c| {
         let waited = c.now.moment - began;
-        answer = ask(c, Request::AcceptLoss { give_up_servers, waited, saved: Default::default() });
+        answer = ask(c, Request::AcceptLoss { give_up_servers, waited });
         !matches!(answer, Err(Refusal::Unconfirmed(_)))
     });
     answer

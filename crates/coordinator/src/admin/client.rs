@@ -111,14 +111,6 @@ impl Client {
         })
     }
 
-    /// How far the first coordinator that answers is on the way to the next release.
-    pub fn crossing(&self) -> Result<super::Crossing, Error> {
-        self.ask(Question::Crossing, |answer| match answer {
-            Answer::Crossing(crossing) => Verdict::Done(crossing),
-            _ => Verdict::Wait,
-        })
-    }
-
     /// Starts or continues a request, and says how far it has come.
     pub fn request(&self, request: Request) -> Result<Progress, Error> {
         self.ask(Question::Request(request), |answer| match answer {

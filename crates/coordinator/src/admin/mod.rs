@@ -1,19 +1,15 @@
 //! What an operator can ask of the coordinators. A link carries one question and its answer at a
 //! time.
 
-mod bridge;
 mod client;
 mod clock;
-mod pool;
 mod server;
 
-pub use bridge::Crossing;
 pub use client::{Client, Error};
 pub use clock::WallClock;
 pub use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_map::{Placement, Shard};
-pub use pool::RegionReader;
 use serde::{Deserialize, Serialize};
 pub(crate) use server::serve;
 
@@ -54,8 +50,6 @@ enum Question {
     },
     /// A status that is healthy only if every process has been heard since the question.
     CheckedStatus,
-    /// For each coordinator. If the state is frozen, it puts a snapshot in place of its log.
-    Crossing,
 }
 
 /// A coordinator that has the cluster's log, and so a say in a replacement.
@@ -78,5 +72,4 @@ enum Answer {
     Impossible(String),
     /// Another coordinator, or this one later, may do better. It says why.
     NotNow(String),
-    Crossing(Crossing),
 }

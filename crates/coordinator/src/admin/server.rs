@@ -22,8 +22,8 @@ use crate::{Error, Phase, Status, era, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// How long every process gets to be heard for a checked status, and how often that is looked at.
-pub(super) const MUSTER_LIMIT: Duration = Duration::from_millis(800);
-pub(super) const MUSTER_POLL: Duration = Duration::from_millis(10);
+const MUSTER_LIMIT: Duration = Duration::from_millis(800);
+const MUSTER_POLL: Duration = Duration::from_millis(10);
 const MAY_BE_IN_USE: &str = "the coordinators have yet to check their map against the pool, so they \
     cannot tell what that server holds, or whether earlier coordinators still use it; bring it back \
     within their reach, or if it is off for good start an empty one at its IP address and port";
@@ -43,7 +43,6 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
     Ok(match question {
         Question::Status => status(shared, Vec::new()).await?,
         Question::CheckedStatus => checked_status(shared).await?,
-        Question::Crossing => Answer::Crossing(super::bridge::crossing(shared).await?),
         Question::StepAside(id) => step_aside(shared, id).await,
         Question::Readdress { id, address, serial } => {
             readdress(shared, id, address, serial).await?
@@ -65,7 +64,7 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
     })
 }
 
-pub(super) async fn ask_desk<T>(
+async fn ask_desk<T>(
     shared: &Shared,
     event: impl FnOnce(oneshot::Sender<T>) -> Event,
 ) -> io::Result<T> {
@@ -96,7 +95,7 @@ async fn checked_status(shared: &Shared) -> io::Result<Answer> {
     Ok(answer)
 }
 
-pub(super) async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answer> {
+async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answer> {
     let id = shared.roster.id;
     let mut status = match shared.raft.get() {
         Some(_) => Status::clone(&*ask_desk(shared, Event::Status).await?),

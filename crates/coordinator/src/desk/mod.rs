@@ -58,8 +58,6 @@ pub enum Event {
     Errand,
     Node(std::net::TcpStream, OwnedSemaphorePermit),
     Status(oneshot::Sender<Arc<Status>>),
-    /// Answers whether the state is frozen, and with the outlook if this coordinator leads.
-    Outlook(oneshot::Sender<(bool, Option<hotshard_control::Outlook>)>),
     /// Answers with those that have not been heard since then.
     Muster(Moment, oneshot::Sender<Vec<String>>),
     Request(Request, oneshot::Sender<Result<Progress, Refusal>>),
@@ -208,9 +206,6 @@ impl Desk {
             Event::Status(reply) => {
                 self.refresh_status(FRESH_STATUS, now);
                 reply.send(self.shared.monitor.status()).ok();
-            }
-            Event::Outlook(reply) => {
-                reply.send((self.control.state().is_bridged(), self.control.outlook(now))).ok();
             }
             Event::Muster(asked, reply) => {
                 let awaited = self.control.awaited_since(asked, now);

@@ -34,6 +34,10 @@ async fn visit(probe: &Probe, shared: &Shared) -> io::Result<Probed> {
         Ok(_) => None,
         Err(_) => Some(place::of(shared, &probe.address, incarnation, socket).await),
     };
+    // Before the claim, so that a server which is refused stays free.
+    if connection.run(&[Verb::Read { offset: region::CLOCK, length: WORD as u32 }]).await? == [0] {
+        return Ok(Probed::Clockless);
+    }
     connection.send_frame(&request(probe, incarnation)).await?;
     let reply = connection.receive_frame(1 + 4 * WORD + region::RACK_BYTES).await?;
     let Some((&DONE, ([claim, leaving, asked, answered, rack @ ..], _))) =

@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use redb::{Database, DatabaseError, ReadableTable, Table, TableDefinition};
+use hotshard_control::State;
+use openraft::EntryPayload;
+use redb::backends::InMemoryBackend;
+use redb::{Database, DatabaseError, ReadableTable, StorageBackend, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::upgrade::{Format, FormerMoves};
+use super::format::Format;
+use super::snapshot::SnapshotFile;
 use super::{damaged, decode, encode, open_private, sync_folder};
 use crate::lineup::Lineup;
 use crate::raft::{Entry, LogId, Vote, first_entry};
@@ -25,8 +29,7 @@ pub struct Notes {
     pub cluster: u64,
     /// The floor of the last start, which vouching for the folder does not lift.
     pub floor: Option<LogId>,
-    pub(super) moved: FormerMoves,
-    /// It has a value of its own in the file, which the folders of older releases lack.
+    /// It has a value of its own in the file.
     #[serde(skip)]
     pub lineup: Lineup,
 }
@@ -56,8 +59,8 @@ pub enum Change {
     /// The stored vote again, now that its candidate has won. It is worth no sync of its own.
     Won(Vote),
     Notes(Box<Notes>),
-    /// Closes the folder to the releases that do not know this format.
-    Raise(Format),
+    /// Gives the folder this release's format.
+    Raise,
 }
 
 pub struct Disk(Database);
@@ -65,6 +68,13 @@ pub struct Disk(Database);
 impl Disk {
     pub fn open(folder: &Path, id: u64, voters: u8) -> io::Result<(Self, Contents)> {
         let path = folder.join("log.redb");
+        // Opening the file would change its bytes. What the copy fails to show is found below.
+        if let Ok(copy) = Self::copy_of(&path)
+            && let Ok(checked) =
+                copy.transact(|entries, values| Ok(check_format(folder, entries, values)))
+        {
+            checked?;
+        }
         open_private(&path)?;
         let opened = Database::builder()
             .set_cache_size(CACHE_BYTES)
@@ -81,10 +91,18 @@ impl Disk {
                 put(values, "owner", &(id, voters))?;
                 apply(&Change::Append(vec![first_entry(voters)]), entries, values)?;
             }
-            check_header(values, id, voters)?;
+            check_format(folder, entries, values)?;
+            check_owner(values, id, voters)?;
             read(entries, values)
         })?;
         Ok((disk, contents))
+    }
+
+    fn copy_of(path: &Path) -> io::Result<Self> {
+        let (bytes, memory) = (std::fs::read(path)?, InMemoryBackend::new());
+        memory.set_len(bytes.len() as u64)?;
+        memory.write(0, &bytes)?;
+        Database::builder().create_with_backend(memory).map(Self).map_err(from_redb)
     }
 
     /// Empties the log, and keeps only what it knows of its cluster and the other coordinators.
@@ -125,8 +143,20 @@ impl Disk {
 type Entries<'a> = Table<'a, u64, &'static [u8]>;
 type Values<'a> = Table<'a, &'static str, &'static [u8]>;
 
-fn check_header(values: &Values, id: u64, voters: u8) -> io::Result<()> {
-    get::<Format>(values, "format")?.unwrap_or_default().check()?;
+fn check_format(folder: &Path, entries: &Entries, values: &Values) -> io::Result<()> {
+    let Some(format) = get::<Format>(values, "format")? else { return Ok(()) };
+    format.check(|| {
+        let is_bare = |it: Entry| !matches!(it.payload, EntryPayload::Normal(_));
+        for row in entries.iter().map_err(from_redb)? {
+            if !decode(row.map_err(from_redb)?.1.value()).is_ok_and(is_bare) {
+                return Ok(false);
+            }
+        }
+        Ok(SnapshotFile::open(folder)?.newest().is_some_and(|it| State::is_bridged(&it.snapshot)))
+    })
+}
+
+fn check_owner(values: &Values, id: u64, voters: u8) -> io::Result<()> {
     let (owner, of): (u64, u8) = get(values, "owner")?.unwrap_or_default();
     if (owner, of) != (id, voters) {
         return Err(io::Error::other(format!(
@@ -162,10 +192,7 @@ fn apply(change: &Change, entries: &mut Entries, values: &mut Values) -> io::Res
             put(values, "purged", last)
         }
         Change::Vote(vote) | Change::Won(vote) => put(values, "vote", vote),
-        Change::Raise(to) => {
-            let format = get::<Format>(values, "format")?.unwrap_or_default().max(*to);
-            put(values, "format", &format)
-        }
+        Change::Raise => put(values, "format", &Format::LATEST),
         Change::Notes(notes) => {
             put(values, "notes", notes)?;
             put(values, "lineup", &notes.lineup)

@@ -9,12 +9,11 @@ use hotshard_format::lateness::Timing;
 use hotshard_link::clock;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
-use openraft::{EntryPayload, LogIdOptionExt, LogState, OptionalSend, RaftLogReader};
+use openraft::{LogIdOptionExt, LogState, OptionalSend, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Duration, Instant};
 
-use super::Format;
 use super::disk::{Change, Contents, Disk, Notes};
 use crate::Monitor;
 use crate::raft::{Entry, LogId, Types, Vote};
@@ -144,16 +143,10 @@ impl Log {
         self.0.contents.lock().entries.len() as u64
     }
 
-    /// Whether any entry is more than Raft's own.
-    pub fn has_commands(&self) -> bool {
-        let contents = self.0.contents.lock();
-        contents.entries.values().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
-    }
-
-    /// Returns when the format and all earlier changes are on the disk.
-    pub async fn raise_format(&self, to: Format) -> io::Result<()> {
+    /// Closes the folder to earlier releases, which could not read what this one is going to store.
+    pub async fn raise_format(&self) -> io::Result<()> {
         let (done, written) = Types::oneshot();
-        self.queue(Change::Raise(to), IOFlushed::signal(done)).await?;
+        self.queue(Change::Raise, IOFlushed::signal(done)).await?;
         written.await.map_err(|_| stopped())?
     }
 
@@ -244,7 +237,7 @@ fn after(stored: Stamp, change: &Change) -> Stamp {
         Change::Vote(vote) | Change::Won(vote) => Stamp { term: vote.leader_id.term, ..stored },
         Change::Notes(notes) => Stamp { era: notes.lineup.era, ..stored },
         // What is truncated was never committed, and gives way to a later term's entries.
-        Change::Truncate(_) | Change::Raise(_) => stored,
+        Change::Truncate(_) | Change::Raise => stored,
     })
 }
 
@@ -302,11 +295,6 @@ impl RaftLogStorage<Types> for Log {
         I::IntoIter: OptionalSend,
     {
         let entries: Vec<Entry> = entries.into_iter().collect();
-        let bridges =
-            |it: &Entry| matches!(&it.payload, EntryPayload::Normal(it) if it.0.is_of_the_bridge());
-        if entries.iter().any(bridges) {
-            self.queue(Change::Raise(Format::BRIDGED), IOFlushed::noop()).await?;
-        }
         let indexed = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
         self.0.contents.lock().entries.extend(indexed);
         self.queue(Change::Append(entries), done).await

@@ -103,9 +103,6 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
-        if State::is_bridged_snapshot(&image) {
-            self.log.raise_format(super::Format::BRIDGED).await?;
-        }
         let (file, snapshot) =
             (self.file.clone(), Snapshot { meta: meta.clone(), snapshot: image });
         let store = move || {

@@ -2,12 +2,12 @@
 //! the state at some entry. The snapshot has its own file so that writing it delays no commit.
 
 mod disk;
+mod format;
 mod log;
 mod machine;
 mod snapshot;
 #[cfg(test)]
 mod tests;
-mod upgrade;
 
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -17,7 +17,6 @@ pub use log::Log;
 pub use machine::Machine;
 pub use snapshot::Image;
 use tokio::sync::mpsc;
-pub use upgrade::Format;
 
 use crate::Monitor;
 use crate::desk::Event;

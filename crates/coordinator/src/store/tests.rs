@@ -3,7 +3,7 @@ use std::fs;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::type_config::alias::CommittedLeaderIdOf;
-use openraft::{EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StorageError};
 use tempfile::TempDir;
 
 use super::disk::{Change, Disk};
@@ -110,34 +110,38 @@ fn another_format_is_refused() {
     assert!(open_in(&folder).err().unwrap().to_string().contains("it has format 9.1"));
 }
 
-/// When this fails, a stored format has changed: raise its version, and read the old one too.
-///
-/// No coordinator is run on it, since one would claim whatever listens at its servers' addresses.
-#[tokio::test]
-async fn a_folder_of_each_release_opens() {
-    for name in ["folder-1.2", "folder-1.3", "folder-1.4", "folder-1.5"] {
-        open_fixture(name).await;
-    }
-}
-
-async fn open_fixture(name: &str) {
+/// No coordinator is run on these, since one would claim whatever listens at its servers' addresses.
+fn copy_of(name: &str) -> TempDir {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
     let folder = TempDir::new().unwrap();
     for name in ["log.redb", "snapshot"] {
         fs::copy(fixture.join(name), folder.path().join(name)).unwrap();
     }
-    let (desk, _events) = mpsc::channel(1024);
-    let (mut log, mut machine) = open(folder.path(), 0, 1, desk, &Monitor::default()).unwrap();
-    let snapshotted = machine.state().map().version;
-    let rest = log.try_get_log_entries(machine.applied().unwrap().index + 1..).await.unwrap();
-    machine
-        .apply(futures_util::stream::iter(rest.into_iter().map(|it| Ok((it, None)))))
-        .await
-        .unwrap();
+    folder
+}
+
+fn open_alone(folder: &TempDir) -> io::Result<(Log, Machine)> {
+    open(folder.path(), 0, 1, mpsc::channel(1024).0, &Monitor::default())
+}
+
+#[test]
+fn a_folder_that_the_bridge_has_finalized_opens() {
+    let (log, machine) = open_alone(&copy_of("finalized")).unwrap();
     let map = machine.state().map();
-    assert!(map.version > snapshotted);
     assert_eq!((map.servers.len(), map.shards.len()), (2, 4));
-    assert_eq!(map.settings.cluster, log.notes().cluster);
+    assert_eq!((map.settings.cluster, machine.applied()), (log.notes().cluster, log.last()));
+    assert!(!log.notes().lineup.claims.is_empty());
+}
+
+#[test]
+fn any_other_earlier_folder_is_refused_untouched_with_the_step_to_take() {
+    for name in ["folder-1.2", "folder-1.3", "folder-1.4", "folder-1.5", "undone"] {
+        let folder = copy_of(name);
+        let bytes = || ["log.redb", "snapshot"].map(|it| fs::read(folder.path().join(it)).unwrap());
+        let (before, error) = (bytes(), open_alone(&folder).err().unwrap());
+        assert!(error.to_string().contains("hotshard-0.5.1 upgrade --finalize"), "{name}: {error}");
+        assert!(bytes() == before, "{name} was changed");
+    }
 }
 
 #[tokio::test]

@@ -81,7 +81,15 @@ fn a_shard_is_placed_by_advising_its_steward() {
     eventually("the call returns", || {
         if let Some(ToNode::Advice(advice)) = node.follow().unwrap() {
             let (shard, epoch, placement) = (advice[0].shard, advice[0].epoch, advice[0].placement);
-            let reshape = Proposal::Reshape { shard, epoch, placement, adopt: None };
+            let reshape = Proposal::EndEpoch {
+                shard,
+                epoch,
+                placement,
+                adopt: None,
+                sees_table: None,
+                start: 0,
+                fed: Default::default(),
+            };
             let ended =
                 |map: &hotshard_map::Map| (map.shards[shard.index()].epoch > epoch).then_some(());
             node.repeat(&ToCoordinator::Propose(steward, vec![reshape]), ended).unwrap();

@@ -13,8 +13,7 @@ fn a_survey_of_the_largest_pool_does_not_close_its_link() {
     let group = Group::serving(1);
     let node = Node::join(&group);
     let live = (0..MAX_SEGMENTS).map(|id| (SegmentId(id), 16 << 20)).collect();
-    let survey =
-        Survey { round: MapVersion(0), shards: Vec::new(), live, grown: 0, is_guess: false };
+    let survey = Survey { round: MapVersion(0), shards: Vec::new(), live, grown: 0 };
     let survey = postcard::to_stdvec(&ToCoordinator::Survey(Incarnation(1), survey)).unwrap();
 
     let mut link = Link::dial(&group.addresses[0], Role::Node).unwrap();

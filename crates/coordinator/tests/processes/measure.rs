@@ -1,14 +1,13 @@
-//! Not tests: these time commits, leases and elections, and write the fixture.
+//! Not tests: these time commits, leases and elections.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use hotshard_map::ToCoordinator;
 use rustix::process::Signal;
 
 use crate::admin::with_servers;
-use crate::group::{Group, copy_folder};
-use crate::node::{Node, commit_until};
+use crate::group::Group;
+use crate::node::Node;
 
 pub fn report(name: &str, mut times: Vec<Duration>) {
     times.sort();
@@ -106,23 +105,4 @@ fn idle() {
     {
         println!("{role}: {:.1}% of a core", (cpu(pid) - before).div_duration_f64(span) * 100.0);
     }
-}
-
-#[test]
-#[ignore = "writes the fixture for a new format"]
-fn fixture() {
-    let (mut group, _servers) = with_servers(1);
-    // The cluster forms only once its members have reported.
-    let mut node = Node::join(&group);
-    let report = ToCoordinator::Reach(node.member.unwrap(), Default::default());
-    node.repeat(&report, |map| map.shards.first().map(drop)).unwrap();
-    commit_until(&group, || group.folder(0).join("snapshot").exists());
-    group.process(0).signal(Signal::TERM);
-    assert!(group.process(0).exit().success());
-    let folder =
-        std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/folder-1.6"));
-    fs::remove_dir_all(folder).ok();
-    copy_folder(&group.folder(0), folder);
-    let mut log = redb::Database::open(folder.join("log.redb")).unwrap();
-    log.compact(redb::CompactionMode::Balanced).unwrap();
 }

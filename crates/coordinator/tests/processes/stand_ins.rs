@@ -29,6 +29,7 @@ const HOT_KEYS: usize = 32;
 pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
     let listener = TcpListener::bind(&world.lock().servers[nth].address).unwrap();
     let region = Mutex::new(Region::new(2 * FIRST_EXTENT).unwrap());
+    region.lock().set_clock(1);
     let answer = move |stream: TcpStream| -> io::Result<()> {
         let life = || {
             Some(&world.lock().servers[nth])
@@ -143,10 +144,8 @@ impl Life {
         let count = Survey::RATE as f64 * STEP.as_secs_f64() / self.node.map.members.len() as f64;
         let live = Vec::from_iter(left.take(count as usize).map(|id| (SegmentId(id), 0)));
         let Some(me) = self.node.id.filter(|_| !live.is_empty()) else { return };
-        let part = ToCoordinator::Survey(
-            me,
-            Survey { round: *round, shards: Vec::new(), live, grown: 0, is_guess: false },
-        );
+        let part =
+            ToCoordinator::Survey(me, Survey { round: *round, shards: Vec::new(), live, grown: 0 });
         self.links.iter_mut().for_each(|link| _ = link.take_if(|link| link.send(&part).is_err()));
     }
 

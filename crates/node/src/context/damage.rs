@@ -99,15 +99,6 @@ impl Context {
             && self.map.segment(slot.segment()).is_some_and(|row| row.replicas.iter().any(is_down))
     }
 
-    /// Why a key is refused that an [awaited](Slot::is_awaited) slot of the shard may have. In former tables
-    /// such a slot may wait for an operator.
-    pub fn why_awaited(&self, shard: ShardId) -> Unreadable {
-        match self.shard(shard).tables.is_former() && self.map.is_marked(Mark::LostSlots(shard)) {
-            true => Unreadable::Lost,
-            false => Unreadable::ForNow,
-        }
-    }
-
     /// Tells the coordinators if a server that is down holds one of these replicas of something damaged.
     /// Whoever waits for that keeps trying, so a report that is lost is made again.
     pub fn need_servers(&mut self, place: Place, replicas: impl Iterator<Item = Extent>) {

@@ -6,9 +6,8 @@ use std::sync::{Arc, OnceLock};
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ServerId, ShardId};
-use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
-use hotshard_format::table::Cell;
+use hotshard_format::table::{Cell, Checks};
 
 use super::asker::Waiter;
 
@@ -81,8 +80,6 @@ pub struct Swap {
     pub born: MapVersion,
     pub position: u32,
     pub old: Cell,
-    /// How many bytes of a cell the table has.
-    pub width: u8,
     pub new: Slot,
     /// The change is not published before the table has it, or is out of use.
     pub awaited: bool,
@@ -93,7 +90,6 @@ pub struct Swap {
 pub struct Brief {
     pub born: MapVersion,
     pub nth: u32,
-    pub width: u8,
     pub awaited: bool,
 }
 
@@ -114,10 +110,8 @@ pub struct Advance {
     pub seen: Cell,
     pub is_seen: bool,
     pub new: Slot,
-    /// How the table stored its slots when the swap left.
-    pub layout: Layout,
-    /// It was not stale, so this is a replay.
-    pub is_current: bool,
+    /// Those of the table when the swap left.
+    pub checks: Checks,
     /// It only makes sure that no correction or late mend brings back what `seen` was.
     pub ruins: bool,
 }

@@ -1,6 +1,5 @@
 //! Follows the map, and takes in leases and advice.
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{SegmentId, ShardId};
 use hotshard_map::{Change, Delta, Map, ToNode};
@@ -141,8 +140,8 @@ impl Node {
             ctx.map.members.iter().find(|(_, member)| member.applicant.nonce == self.nonce)?;
         let settings = ctx.map.settings;
         assert!(
-            settings.pool_format <= POOL_FORMAT,
-            "the pool has a format that this release cannot read"
+            ctx.map.globals.cluster_version <= hotshard_map::ClusterVersion::LATEST,
+            "the cluster uses formats that this release cannot read"
         );
         tracing::info!(incarnation = me.0, "joined");
         (ctx.me, ctx.seat, ctx.checksums) = (me, member.seat, Checksums::new(settings.seed));

@@ -183,8 +183,7 @@ mod tests {
         let mut news = Vec::new();
         for (grown, surveys) in [(130, 0), (190, 2), (240, 0), (290, 0)] {
             let (round, shards, live, none) = Default::default();
-            ctx.surveys =
-                vec![Survey { round, shards, live, grown: none, is_guess: false }; surveys];
+            ctx.surveys = vec![Survey { round, shards, live, grown: none }; surveys];
             ctx.grown = grown;
             told.update(ctx, |message| match message {
                 ToCoordinator::Survey(_, Survey { grown, .. }) | ToCoordinator::Grown(grown) => {

@@ -149,8 +149,7 @@ impl Origin {
             return;
         }
         if slot.is_lost() {
-            let shard = lookups.fingerprint(part, &ctx.map.settings).shard();
-            let why = if slot.is_awaited() { ctx.why_awaited(shard) } else { Unreadable::Lost };
+            let why = if slot.is_awaited() { Unreadable::ForNow } else { Unreadable::Lost };
             return self.unreadable(ctx, request, why);
         }
         if !lookups.reserve_record(part, slot.size(), slot.proof().is_some()) {

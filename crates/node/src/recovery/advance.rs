@@ -3,11 +3,10 @@
 
 use std::cmp;
 
-use hotshard_format::ids::{ServerId, ShardId};
-use hotshard_format::layout::{Layout, padded};
+use hotshard_format::ids::{MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::table::{CELL_BYTES, Cell};
+use hotshard_format::table::{CELL_BYTES, Cell, Checks, as_cell, offset_of};
 use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
@@ -56,7 +55,7 @@ impl Advancing {
             let kept = newest.entry(cell(advance)).or_insert(advance.new);
             *kept = cmp::max_by_key(*kept, advance.new, |slot| slot.version());
         }
-        self.todo.retain(|it| !it.ruins || !it.layout.shape().is_after(newest[&cell(it)], it.new));
+        self.todo.retain(|it| !it.ruins || !newest[&cell(it)].is_after(it.new));
     }
 
     /// Sends what can be sent. A change for which `table` finds no table is dropped.
@@ -75,15 +74,13 @@ impl Advancing {
             let Some(table) = table(&advance, &ctx.shard(advance.shard).tables) else {
                 return false;
             };
-            let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
             let Advance { position, new, seen, is_seen, ruins, .. } = advance;
-            let layout = ctx.map.layout(advance.shard);
-            let seen = if is_seen { seen } else { layout.cell(position, Slot::UNUSED) };
-            let advance = Advance { layout, is_current, seen, ..advance };
-            let new = if ruins { ruin(new.version()) } else { layout.cell(position, new) };
-            let offset = table.offset + layout.shape().offset(position);
-            let swap =
-                Verb::Swap { offset, expected: layout.bytes(&seen), new: layout.bytes(&new) };
+            let checks = ctx.map.checks(advance.shard);
+            let seen = if is_seen { seen } else { checks.cell(position, Slot::UNUSED) };
+            let advance = Advance { checks, seen, ..advance };
+            let new = if ruins { ruin(new.version()) } else { checks.cell(position, new) };
+            let offset = table.offset + offset_of(position);
+            let swap = Verb::Swap { offset, expected: &seen, new: &new };
             let sent = ctx.pool.send(advance.server, &[swap], purpose(advance));
             self.unanswered += usize::from(sent);
             !sent
@@ -93,22 +90,20 @@ impl Advancing {
     /// Takes in what a swap found, or nothing if its link broke.
     pub fn swapped(&mut self, advance: Advance, found: Option<&[u8]>) {
         self.unanswered -= 1;
-        let Some(found) = found.map(padded) else {
+        let Some(found) = found.map(as_cell) else {
             return self.todo.push(advance);
         };
         if found == advance.seen {
             return;
         }
-        let Advance { layout, position, .. } = advance;
-        let sound = layout.sound(position, &found);
-        let slot = sound.or_else(|| layout.legible(position, &found));
-        let is_damaged = slot.is_none() || sound.is_none() && layout.checks.is_some();
-        self.damaged.extend(is_damaged.then_some(advance.shard));
+        let Advance { checks, position, .. } = advance;
+        let sound = checks.slot(position, &found);
+        let slot = sound.or_else(|| checks.corrected(position, &found));
+        self.damaged.extend(sound.is_none().then_some(advance.shard));
         // A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
         // failing its check until the steward mends it from the other table.
         let [least, most] = [advance.new.version(), u64::MAX].map(ruin);
-        let is_ruined =
-            (layout.bytes(&least)..=layout.bytes(&most)).contains(&layout.bytes(&found));
+        let is_ruined = (least..=most).contains(&found);
         let ruins = slot.is_none() && !is_ruined;
         if ruins || slot.is_some_and(|slot| advance.replaces(slot, sound.is_some())) {
             self.todo.push(Advance { seen: found, is_seen: true, ruins, ..advance });
@@ -118,19 +113,14 @@ impl Advancing {
 
 impl Advance {
     pub fn new(shard: ShardId, server: ServerId, position: u32, new: Slot) -> Self {
-        let layout = Layout { buckets: 0, checks: None };
-        let (seen, is_seen, is_current, ruins) = Default::default();
-        Self { shard, server, position, seen, is_seen, new, layout, is_current, ruins }
+        let checks = Checks::new(0, shard, MapVersion::default());
+        let (seen, is_seen, ruins) = Default::default();
+        Self { shard, server, position, seen, is_seen, new, checks, ruins }
     }
 
     fn replaces(&self, found: Slot, is_sound: bool) -> bool {
-        let shape = self.layout.shape();
-        let has_it =
-            is_sound && !shape.is_after(self.new, found) && !shape.is_after(found, self.new);
-        // Only a successor's change can be newer than a tail, and that has a check.
-        let is_outdone =
-            !shape.is_after(found, self.new) || shape.is_former && self.is_current && !is_sound;
-        !has_it && (is_outdone || !upheld(Rule::ForwardOnly))
+        let has_it = is_sound && found.version() == self.new.version();
+        !has_it && (!found.is_after(self.new) || !upheld(Rule::ForwardOnly))
     }
 }
 
@@ -145,7 +135,7 @@ mod tests {
         let table = Extent { server: ServerId(0), offset: 0 };
         let ctx = &mut with_tables([table]);
         ctx.pool.add_healthy(table.server);
-        let layout = ctx.map.layout(ShardId(0));
+        let checks = ctx.map.checks(ShardId(0));
         let mut raise = |mut cell: Cell, version| {
             let mut slots = Advancing::default();
             slots.push(
@@ -167,7 +157,7 @@ mod tests {
                     cell.copy_from_slice(new);
                 }
             }
-            assert_eq!(layout.legible(0, &cell), None, "it may have been a newer slot");
+            assert_eq!(checks.corrected(0, &cell), None, "it may have been a newer slot");
             cell
         };
         for damage in [0, 7, 0xFF].map(|byte| [byte; CELL_BYTES]) {
@@ -213,18 +203,18 @@ mod tests {
     fn damage_neither_keeps_an_older_slot_nor_costs_a_newer_one() {
         let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
         let (new, later) = (first.after(first), first.after(first.after(first)));
-        let layout = with_tables([]).map.layout(ShardId(0));
+        let checks = with_tables([]).map.checks(ShardId(0));
         // Whether the next swap ruins the cell, if there is one.
         let follows = |found: Cell| {
             let mut slots = Advancing { unanswered: 1, ..Advancing::default() };
             slots.push(ShardId(0), ServerId(0), 0, new);
             let advance =
-                Advance { layout, seen: layout.cell(0, Slot::UNUSED), ..slots.todo.remove(0) };
+                Advance { checks, seen: checks.cell(0, Slot::UNUSED), ..slots.todo.remove(0) };
             slots.swapped(advance, Some(&found));
             slots.todo.first().map(|next| next.ruins)
         };
         let flipped = |slot, bits: &[usize]| {
-            let mut cell = layout.cell(0, slot);
+            let mut cell = checks.cell(0, slot);
             bits.iter().for_each(|bit| cell[bit / 8] ^= 1 << (bit % 8));
             follows(cell)
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, Seat, ServerId};
-use hotshard_map::{Mark, Recovery, SegmentState};
+use hotshard_map::{Recovery, SegmentState};
 
 use super::survivors::{Hole, Scan, Survivors};
 use crate::channel::pool::word_at;
@@ -92,13 +92,6 @@ impl Reading {
             return None;
         }
         let scans = Vec::from_iter(self.scans.drain(..).map(|(.., scan)| scan));
-        if ctx.map.is_marked(Mark::Footerless(evicted)) {
-            self.awaited = Vec::from_iter(scans.iter().flat_map(|scan| &scan.unasked).copied());
-            if !self.awaited.is_empty() {
-                tracing::warn!(awaited = ?self.awaited, "the recovery of an earlier release's log waits for its other replica");
-                return None;
-            }
-        }
         Survivors::of(scans, row.trim).map_err(|awaited| self.awaited = awaited).ok()
     }
 

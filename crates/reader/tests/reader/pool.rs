@@ -80,8 +80,7 @@ impl Pool {
             Member { applicant, seat, state: MemberState::Active, trim, allocations, rack };
         map.members.insert(STEWARD, member);
         let pair = |offset| [0, 1].map(|id| Extent { server: ServerId(id), offset });
-        let mut tables = Tables::new(MapVersion(1), GEOMETRY.buckets, pair(TABLE));
-        tables.generation = Some(MapVersion(1));
+        let tables = Tables::new(MapVersion(1), GEOMETRY.buckets, pair(TABLE));
         let (epoch, draft, retabled, handed_over) = Default::default();
         let placement = Placement { steward: STEWARD, owned: true };
         map.shards.push(Shard {

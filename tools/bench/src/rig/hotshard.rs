@@ -106,8 +106,6 @@ pub fn spec(
         setup
             .flags
             .extend((shape.stewards > 0 && !only_stewards).then(|| "--no-shards".to_owned()));
-        let threads = args.access.threads.filter(|_| !only_stewards);
-        setup.flags.extend(threads.map(|threads| format!("--threads={threads}")));
         setup.flags.extend(prefault.then(|| "--prefault".to_owned()));
     }
     for server in 0..spec.memory_servers {

@@ -358,7 +358,6 @@ fn conditions(
         ("generator_threads", json!(dataset.threads)),
         ("tight_deadline", json!(args.load.tight_deadline)),
         ("group_cores", json!(args.shape.group_cores)),
-        ("threads", json!(args.access.threads)),
         ("caller", json!(args.access.caller)),
     ];
     conditions.settings.extend(settings.map(|(name, value)| (name.to_owned(), value)));

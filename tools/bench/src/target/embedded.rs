@@ -41,7 +41,6 @@ pub struct NodeSetup {
     /// The most of that budget to touch before joining.
     pub most_prefaulted: u64,
     pub no_shards: bool,
-    pub threads: Option<usize>,
     pub no_copies: bool,
     pub unbatched_invalidations: bool,
     pub bulk_bytes_per_second: Option<u64>,
@@ -65,7 +64,6 @@ impl NodeSetup {
         config.secret = Secret::load(self.secret_file.as_deref())?;
         config.memory_budget = self.memory_budget;
         config.no_shards = self.no_shards;
-        config.threads = self.threads.unwrap_or(config.threads);
         config.tuning = Tuning {
             guest: false,
             no_copies: self.no_copies,

@@ -24,5 +24,4 @@ mod slow;
 mod space;
 mod tables;
 mod untidy;
-mod upgrades;
 mod watermarks;

@@ -84,11 +84,6 @@ pub fn signs_of_empty(line: &[u8]) -> Option<Vec<Sign>> {
     signs(str::from_utf8(member).ok().filter(|it| !it.contains('"'))?)
 }
 
-/// A line that is no dump's first or last.
-pub fn write(output: &mut impl Write, record: Record, era: Era) -> io::Result<()> {
-    begin_line(output, record).and_then(|()| end_line(output, era))
-}
-
 fn end_line(output: &mut impl Write, Era(era): Era) -> io::Result<()> {
     writeln!(output, r#","dump":"{era:016x}"}}"#)
 }

@@ -1,115 +1,135 @@
-//! `hotshard upgrade`.
+//! The operator's steps, taken in the wrong order, taken back or interrupted.
 
-use std::process::Command;
+use std::fs;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
 
-use hotshard_cluster::Role;
-use redis::Commands;
+use hotshard_cluster::{Role, Signal};
 
 use super::release::*;
-use super::scenarios::replace_server;
-use super::stored::{Key, Stored};
+use super::scenarios::{assert_goes_on, assert_refuses};
+use super::stored::Stored;
 use super::traffic::Traffic;
-use crate::support::{Local, eventually, fails, succeeds};
+use crate::support::{Local, PROGRAM, Running, eventually, fails};
 
-fn assert_frozen(local: &Local) {
-    let status = local.json("status");
-    assert!(status["problems"].to_string().contains("frozen"), "{status}");
-    for coordinator in status["coordinators"].as_array().unwrap() {
-        // Each election adds one of Raft's own.
-        assert!(coordinator["health"]["log_entries"].as_u64() < Some(4), "{coordinator}");
-    }
-}
+const STEP_TO_TAKE: &str = "hotshard-0.5.1 upgrade --finalize";
 
-pub fn finalizing_can_be_repeated_and_undone(release: Release) {
-    let mut local = release.cluster("planner");
-    let mut stored = Stored::fill(&local, release);
-    let traffic = Traffic::start(&local, &stored);
-    begin_upgrade(&mut local);
-    for server in (0..SERVERS).filter(|_| release.pool_format() < 3) {
-        local.wait_serving();
-        fails(&mut local.command("upgrade --finalize --wait 1"), "shows no clock");
-        replace_server(&mut local, server);
-    }
-    assert_eq!(local.json("upgrade")["finalized"], false);
-    for _ in 0..2 {
-        assert_eq!(local.json("upgrade --finalize")["finalized"], true);
-        assert_frozen(&local);
-        kill(&mut local, coordinators());
-        restart(&mut local, coordinators());
-        assert_eq!(local.json("upgrade")["finalized"], true);
-        fails(&mut local.command("drain node-0"), "frozen");
-        local.json("upgrade --undo");
-        local.wait_serving();
-    }
-    traffic.stop(&mut stored);
-    stored.assert_whole(&local);
-}
-
-pub fn a_coordinator_that_never_joins_leaves_its_folder_to_the_old_release(release: Release) {
-    let mut local = release.cluster("planner");
-    let content = local.fill(100);
-    install(&local);
-    restart(&mut local, coordinators().last());
+/// Starts the last coordinator with this binary beside those of another release, so that it never joins.
+fn try_canary(local: &mut Local, binary: &Path) {
     let log = local.cluster.process(Role::Coordinator, 2).log.clone();
-    eventually("it has opened its folder", || {
-        std::fs::read_to_string(&log).unwrap().contains("waiting for the other coordinators")
-    });
-    link(&local, release.binary());
-    restart(&mut local, coordinators().last());
-    local.wait_serving();
-    local.assert_holds(0, &content);
+    let waits =
+        || fs::read_to_string(&log).unwrap().matches("waiting for the other coordinators").count();
+    let before = waits();
+    link(local, binary);
+    restart(local, coordinators().last());
+    eventually("it has opened its folder", || waits() > before);
+    kill(local, coordinators().last());
 }
 
-pub fn a_pool_without_room_is_refused_and_can_be_dumped(release: Release) {
-    let mut local = release.cluster_with("planner", |spec| {
-        (spec.shards, spec.expected_keys, spec.memory) = (4, Some(1000), 160 << 20);
-    });
-    let (mut stored, mut redis) = (Stored::fill(&local, release), local.redis(0));
-    stored.put(&mut redis, (0..200_000).map(|nth| (format!("small:{nth}").into(), vec![1])));
-    for (key, value) in (0..).map(|n| (Key::from(format!("ballast:{n}")), vec![n as u8; 20_000])) {
-        let mut result = Ok(());
-        eventually("a put has its result", || {
-            result = redis.set(&key, &value);
-            result.as_ref().err().is_none_or(|error| error.code() == Some("OOM"))
-        });
-        if result.is_err() {
-            break;
-        }
-        stored.strings.insert(key, value);
+fn restart_coordinators_in_turn(local: &mut Local, release: Release) {
+    link(local, release.binary());
+    for coordinator in coordinators() {
+        restart(local, [coordinator]);
+        local.wait_serving();
     }
-    begin_upgrade(&mut local);
-    fails(&mut local.command("upgrade --finalize"), "the pool has no room");
-    succeeds(&mut local.command("dump all.dump"));
-    let new = Local::start();
-    succeeds(new.command("load").arg(local.path("all.dump")));
-    stored.without_ids().assert_whole(&new);
 }
 
-/// They are restarted in turn, and can be put back until the map is frozen.
-pub fn only_the_coordinators_need_the_bridge(release: Release) {
+pub fn only_the_coordinators_need_the_bridge_and_each_step_can_be_taken_back(release: Release) {
     let mut local = release.cluster("planner");
     let mut stored = Stored::fill(&local, release);
     let traffic = Traffic::start(&local, &stored);
-    let bridge = std::path::Path::new(crate::support::PROGRAM);
-    for binary in [bridge, release.binary(), bridge] {
-        link(&local, binary);
-        for (role, id) in coordinators() {
-            restart(&mut local, [(role, id)]);
-            local.wait_serving();
-            if binary == bridge && id == 1 {
-                fails(&mut local.command("upgrade --finalize --wait 1"), "coordinator 2");
-            }
-        }
+    for next in [Release::Bridge, release, Release::Bridge] {
+        restart_coordinators_in_turn(&mut local, next);
     }
-    traffic.stop(&mut stored);
-    local.json("upgrade --finalize");
-    assert_frozen(&local);
-    kill(&mut local, coordinators());
-    for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.7");
-    }
-    restart(&mut local, coordinators());
-    local.json("upgrade --undo");
+    Release::Bridge.run(&local, "upgrade --finalize");
+    try_canary(&mut local, Path::new(PROGRAM));
+    link(&local, Release::Bridge.binary());
+    restart(&mut local, coordinators().last());
+    Release::Bridge.run(&local, "upgrade --undo");
     local.wait_serving();
-    stored.assert_whole(&local);
+
+    kill(&mut local, coordinators());
+    assert_refuses(&local, Path::new(PROGRAM), STEP_TO_TAKE);
+    restart(&mut local, coordinators());
+    finalize(&mut local, release);
+    arrive(&mut local);
+    traffic.stop(&mut stored);
+    assert_goes_on(&mut local, &mut stored);
+}
+
+/// Its folder is moved aside, as its refusal advises. Then it gets the bridge's snapshot from the leader.
+pub fn a_coordinator_that_missed_the_bridge_is_filled_anew(release: Release) {
+    let mut local = release.cluster("planner");
+    let mut stored = Stored::fill(&local, release);
+    cross_the_bridge(&mut local, release);
+    kill(&mut local, coordinators().last());
+    fs::remove_dir_all(local.path("coordinator-2")).unwrap();
+    arrive(&mut local);
+    for coordinator in coordinators() {
+        kill(&mut local, [coordinator]);
+        eventually("another leads", || {
+            local.cluster.status().is_ok_and(|it| it["leading"] == true)
+        });
+        stored.change(&local);
+        restart(&mut local, [coordinator]);
+        local.wait_serving();
+    }
+    assert_goes_on(&mut local, &mut stored);
+}
+
+/// The command and some processes are killed amid recoveries and conversions, and then amid the freeze.
+pub fn kills_at_each_step_lose_nothing(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        (spec.shards, spec.expected_keys) = (256, Some(6_000_000));
+    });
+    let mut stored = Stored::fill(&local, release);
+    let traffic = Traffic::start(&local, &stored);
+    switch_to(&mut local, Release::Bridge.binary());
+    let victims: [Vec<_>; 4] = [
+        nodes().take(1).collect(),
+        everything_but_the_pool().collect(),
+        coordinators().collect(),
+        nodes().collect(),
+    ];
+    for processes in victims {
+        let command = Running::start(&mut Release::Bridge.command(&local, "upgrade --finalize"));
+        sleep(Duration::from_millis(1500));
+        kill(&mut local, processes.clone());
+        drop(command);
+        restart(&mut local, processes);
+    }
+    // The freeze itself takes about a third of a second, once nothing else is left.
+    for (millis, coordinator) in
+        (20..400).step_by(60).zip(coordinators().collect::<Vec<_>>().into_iter().cycle())
+    {
+        Release::Bridge.run(&local, "upgrade");
+        let mut command =
+            Running::start(&mut Release::Bridge.command(&local, "upgrade --finalize"));
+        sleep(Duration::from_millis(millis));
+        kill(
+            &mut local,
+            if millis % 120 == 20 { vec![coordinator] } else { coordinators().collect() },
+        );
+        command.stop(Signal::KILL);
+        restart(&mut local, coordinators());
+        Release::Bridge.run(&local, "upgrade --finalize");
+        Release::Bridge.run(&local, "upgrade --undo");
+    }
+    finalize(&mut local, release);
+    switch_to(&mut local, Path::new(PROGRAM));
+    sleep(Duration::from_millis(700));
+    switch_to(&mut local, Path::new(PROGRAM));
+    local.wait_serving();
+    traffic.stop(&mut stored);
+    assert_goes_on(&mut local, &mut stored);
+}
+
+/// They show no clock, so a write could apply after `UNKNOWN`.
+pub fn its_servers_are_kept_out_of_the_pool(release: Release) {
+    let mut local = release.cluster("planner");
+    upgrade(&mut local, release);
+    link(&local, release.binary());
+    local.cluster.add(Role::MemoryServer).unwrap();
+    fails(&mut local.command("add memory-server-3"), "shows no clock");
 }

@@ -53,7 +53,7 @@ pub fn its_folder_goes_on_and_restores_budgets_and_ids(release: Release) {
     let mut local = with_a_spend_and_a_delete(release);
     kill(&mut local, LEDGER);
     assert_eq!(spend(&local, 100, "second"), (1, 800));
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     restart(&mut local, LEDGER);
     assert_eq!(spend(&local, 100, "third"), (1, 700));
     assert_eq!(tail(&local, "billing", 2), ["spend budget:1"; 2]);

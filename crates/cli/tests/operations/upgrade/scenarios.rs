@@ -1,19 +1,18 @@
 //! Upgrades as clients and operators see them.
 
+use std::path::Path;
 use std::process::Command;
-use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hotshard_client::Error;
 use hotshard_cluster::{Role, Signal};
-use hotshard_format::former::FIRST_WITH_CHECKS;
 use redis::Commands;
 use serde_json::Value;
 
 use super::release::*;
 use super::stored::{Key, Stored, unix_millis};
 use super::traffic::Traffic;
-use crate::support::{Local, PATIENCE, eventually, fails, succeeds};
+use crate::support::{Local, PROGRAM, eventually, fails, succeeds};
 
 fn await_status(local: &Local, what: &str, holds: impl Fn(&Value) -> bool) {
     eventually(what, || local.cluster.status().is_ok_and(|status| holds(&status)));
@@ -49,7 +48,7 @@ fn renew_nodes(local: &mut Local) {
 
 /// Everything is there, and what is changed now outlasts the nodes.
 #[track_caller]
-fn assert_goes_on(local: &mut Local, stored: &mut Stored) {
+pub fn assert_goes_on(local: &mut Local, stored: &mut Stored) {
     stored.assert_whole(local);
     stored.change(local);
     renew_nodes(local);
@@ -57,41 +56,50 @@ fn assert_goes_on(local: &mut Local, stored: &mut Stored) {
     stored.assert_whole(local);
 }
 
-/// The server is drained first, because the drain of one of 0.1.0 cannot reach new coordinators.
-pub fn replace_server(local: &mut Local, index: usize) {
-    succeeds(&mut local.command(&format!("drain memory-server-{index}")));
-    local.cluster.signal(Role::MemoryServer, index, Signal::TERM).unwrap();
-    assert!(local.cluster.wait_exit(Role::MemoryServer, index, PATIENCE).is_some());
-    assert_eq!(local.json("status")["under_replicated"], 0);
-    local.cluster.restart(Role::MemoryServer, index).unwrap();
-    local.wait_serving();
+/// Each coordinator of the `binary` must refuse its folder with this complaint.
+pub fn assert_refuses(local: &Local, binary: &Path, complaint: &str) {
+    for coordinator in local.cluster.manifest().of(Role::Coordinator) {
+        fails(Command::new(binary).args(&coordinator.command[1..]), complaint);
+    }
 }
 
-/// The old nodes are killed amid writes. A server that is `away` is paused from before that until the
-/// new nodes have started. In the end the servers are upgraded too.
-fn a_running_pool_comes_through(release: Release, policy: &str, away: Option<usize>) {
-    let mut local = release.cluster(policy);
+/// The nodes are killed amid writes, both times. In the end the servers are upgraded too.
+pub fn a_running_pool_and_its_dump_come_through(release: Release) {
+    let mut local = release.cluster(["planner", "pooled"][release as usize % 2]);
     let mut stored = Stored::fill(&local, release);
-    if let Some(server) = away {
-        pause_server(&local, server);
-        await_server_down(&local);
-    }
+    release.run(&local, "dump all.dump");
+    let new = Local::start();
+    succeeds(new.command("load").arg(local.path("all.dump")));
+    stored.clone().without_ids().assert_whole(&new);
+    drop(new);
+
     let traffic = Traffic::start(&local, &stored);
+    kill(&mut local, everything_but_the_pool());
+    assert_refuses(&local, Path::new(PROGRAM), "hotshard-0.5.1 upgrade --finalize");
+    cross_the_bridge(&mut local, release);
+    let evictions = local.cluster.status().unwrap()["evictions"].as_u64().unwrap() + NODES as u64;
     let all_but_one = || coordinators().chain(nodes().take(NODES - 1));
     kill(&mut local, all_but_one());
-    install(&local);
+    link(&local, Path::new(PROGRAM));
     restart(&mut local, all_but_one());
-    away.into_iter().for_each(|server| resume_server(&local, server));
-    // The last node was overlooked. It still runs the old release, and must neither answer nor hinder.
+    // The last node was overlooked. It still runs the bridge, and must neither answer nor hinder.
     await_status(&local, "the new nodes serve", |it| {
-        it["healthy"] == true && it["evictions"] == NODES
+        it["healthy"] == true && it["evictions"] == evictions
     });
     assert!(local.redis(NODES - 1).get::<_, Vec<u8>>("budget").is_err());
     restart(&mut local, nodes().last());
     local.wait_serving();
     traffic.stop(&mut stored);
-    stored.assert_whole(&local);
+    // No table or record is left half upgraded.
+    (0..SERVERS).for_each(|server| assert_whole_without(&mut local, &stored, server));
 
+    // All are stopped, so that no coordinator could refill another's harmed folder.
+    kill(&mut local, coordinators());
+    for earlier in [release, Release::Bridge] {
+        assert_refuses(&local, earlier.binary(), "it has format 1.8");
+    }
+    restart(&mut local, coordinators());
+    local.wait_serving();
     for index in 0..SERVERS {
         stored.change(&local);
         let spend = ("budget", 100, index);
@@ -102,23 +110,11 @@ fn a_running_pool_comes_through(release: Release, policy: &str, away: Option<usi
     assert_goes_on(&mut local, &mut stored);
 }
 
-pub fn a_running_pool_of_owned_shards_comes_through(release: Release) {
-    a_running_pool_comes_through(release, "planner", None);
-}
-
-pub fn a_running_pool_of_pooled_shards_comes_through(release: Release) {
-    a_running_pool_comes_through(release, "pooled", None);
-}
-
-pub fn a_running_pool_with_a_server_away_comes_through(release: Release) {
-    a_running_pool_comes_through(release, "planner", Some(1));
-}
-
-/// A server misses overwrites, deletes and new keys, and is back before the new release starts.
+/// A server misses overwrites, deletes and new keys, and is back before the bridge starts.
 pub fn a_stale_table_undoes_nothing(release: Release) {
     let mut local = release.cluster_with("pooled", |spec| {
         // The third server is too small for a table that would take the stale one's place.
-        let keys = 5_000_000 / if release.pool_format() < FIRST_WITH_CHECKS { 1 } else { 3 };
+        let keys = 5_000_000 / 3;
         (spec.shards, spec.expected_keys, spec.memory) = (1, Some(keys), 256 << 20);
         spec.setup(Role::MemoryServer, 2).flags.push("--memory=96MiB".into());
     });
@@ -127,86 +123,37 @@ pub fn a_stale_table_undoes_nothing(release: Release) {
     await_server_down(&local);
     stored.change(&local);
     let traffic = Traffic::start(&local, &stored);
-    // 0.1.0 dropped the tables of a server that was down.
     let stale = local.cluster.status().unwrap()["shards_stale"].as_u64();
-    assert!(stale > Some(0) || release == Release::V0_1, "no table is stale");
+    assert!(stale > Some(0), "no table is stale");
     kill(&mut local, everything_but_the_pool());
     resume_server(&local, 0);
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     traffic.stop(&mut stored);
     stored.assert_whole(&local);
     assert_whole_without(&mut local, &stored, 1);
 }
 
-/// The old release never saw it down, so its tables count as current.
-pub fn a_server_may_go_away_as_the_upgrade_begins(release: Release) {
+/// The frozen map never saw it go, and only the logs have the last writes.
+pub fn a_server_may_be_lost_after_the_bridge(release: Release) {
     let mut local = release.cluster("planner");
     let mut stored = Stored::fill(&local, release);
     let traffic = Traffic::start(&local, &stored);
-    kill(&mut local, everything_but_the_pool());
-    pause_server(&local, 2);
-    begin_upgrade(&mut local);
-    await_server_down(&local);
-    await_status(&local, "the old nodes are recovered", |it| {
-        it["evictions"] == NODES && release.is_recovered_without_a_server(it)
-    });
-    // Long enough for the clients to be answered, or refused, many times over.
-    thread::sleep(Duration::from_secs(5));
-    resume_server(&local, 2);
-    local.wait_serving();
+    cross_the_bridge(&mut local, release);
+    restart(&mut local, [(Role::MemoryServer, 2)]);
+    arrive(&mut local);
     traffic.stop(&mut stored);
     assert_goes_on(&mut local, &mut stored);
 }
 
-/// How many shards `status` counts in its problem about the upgrade, once there is a leader to ask.
-fn shards_to_upgrade(status: &Value) -> u64 {
-    let problems = status["problems"].as_array().unwrap().iter().filter_map(Value::as_str);
-    let counts = problems.filter(|it| it.contains("upgrade")).filter_map(|it| it.split(' ').next());
-    counts.filter_map(|count| count.parse::<u64>().ok()).sum()
-}
-
-/// Each kill waits until some more shards are done, so that it finds others half done.
-pub fn kills_in_the_middle_of_the_upgrade_lose_nothing(release: Release) {
-    const SHARDS: u32 = 256;
+/// Tables of 0.3.0 and earlier have no room to be converted. Then a dump is one way on, and another server is one.
+pub fn a_full_pool_comes_through(release: Release) {
     let mut local = release.cluster_with("planner", |spec| {
-        (spec.shards, spec.expected_keys, spec.memory) = (SHARDS, Some(6_000_000), 512 << 20);
-    });
-    let mut stored = Stored::fill(&local, release);
-    let traffic = Traffic::start(&local, &stored);
-    begin_upgrade(&mut local);
-    let victims: [Vec<_>; 4] = [
-        nodes().take(1).collect(),
-        everything_but_the_pool().collect(),
-        coordinators().collect(),
-        nodes().collect(),
-    ];
-    let mut left_at_kills = Vec::new();
-    for processes in victims {
-        let before = left_at_kills.last().copied().unwrap_or(u64::from(SHARDS));
-        let mut left = 0;
-        eventually("the upgrade goes on", || {
-            local.cluster.status().is_ok_and(|status| {
-                left = shards_to_upgrade(&status);
-                (1..before).contains(&left) || status["healthy"] == true
-            })
-        });
-        left_at_kills.push(left);
-        kill(&mut local, processes.clone());
-        restart(&mut local, processes);
-    }
-    let has_work = release.pool_format() < FIRST_WITH_CHECKS;
-    assert_eq!(left_at_kills[0] > 0, has_work, "shards left at each kill: {left_at_kills:?}");
-    local.wait_serving();
-    traffic.stop(&mut stored);
-    assert_goes_on(&mut local, &mut stored);
-}
-
-/// Each table is larger than a segment, so there is little room to build another beside it.
-pub fn a_pool_that_takes_no_more_keys_comes_through(release: Release) {
-    let mut local = release.cluster_with("planner", |spec| {
-        (spec.shards, spec.expected_keys, spec.memory) = (4, Some(1_000_000), 160 << 20);
+        (spec.shards, spec.expected_keys, spec.memory) = (4, Some(1000), 160 << 20);
     });
     let (mut stored, mut redis) = (Stored::fill(&local, release), local.redis(0));
+    let small =
+        Vec::from_iter((0..100_000).map(|nth| (Key::from(format!("small:{nth}")), vec![1])));
+    stored.put(&mut redis, small.clone());
     let ballast = |nth: usize| (Key::from(format!("ballast:{nth}")), vec![nth as u8; 20_000]);
     let mut is_taken = |(key, value): &(Key, Vec<u8>)| {
         let mut result = Ok(());
@@ -219,23 +166,37 @@ pub fn a_pool_that_takes_no_more_keys_comes_through(release: Release) {
     let taken = Vec::from_iter((0..).map(ballast).take_while(|pair| is_taken(pair)));
     stored.strings.extend(taken.iter().cloned());
 
-    begin_upgrade(&mut local);
-    // The tables may have to wait for room, and nothing else may be amiss.
-    await_status(&local, "the new nodes serve", |it| {
-        let mut problems = it["problems"].as_array().unwrap().iter().filter_map(Value::as_str);
-        let is_expected =
-            |problem: &str| problem.contains("upgrade") || problem.contains("is full");
-        it["evictions"] == NODES && it["nodes"] == NODES && problems.all(is_expected)
-    });
-    await_answers(&local);
-    stored.assert_whole(&local);
-    stored.delete(&mut local.redis(1), (0..1000).map(|nth| format!("key:{nth}").into()));
-    renew_nodes(&mut local);
-    await_answers(&local);
+    switch_to(&mut local, Release::Bridge.binary());
+    if release < Release::V0_4 {
+        await_status(&local, "the old logs are recovered", |it| {
+            it["evictions"] == NODES && it["shards_recovering"] == 0
+        });
+        eventually("it is refused", || {
+            let mut finalize = Release::Bridge.command(&local, "upgrade --finalize --wait 1");
+            fails(&mut finalize, "cannot finish").contains("the pool has no room")
+        });
+        Release::Bridge.run(&local, "dump all.dump");
+        let new = Local::start();
+        succeeds(new.command("load").arg(local.path("all.dump")));
+        stored.clone().without_ids().assert_whole(&new);
+        // Each of the old ones may have to be drained.
+        for server in [SERVERS, SERVERS + 1] {
+            local.cluster.add(Role::MemoryServer).unwrap();
+            Release::Bridge.run(&local, &format!("add memory-server-{server}"));
+        }
+    }
+    finalize(&mut local, release);
+    arrive(&mut local);
+    // Overwrites are taken at once, and go on while the cleaner begins.
+    let (began, mut redis) = (Instant::now(), local.redis(0));
+    for piece in small.chunks(200).cycle().take_while(|_| began.elapsed() < Duration::from_secs(3))
+    {
+        stored.put(&mut redis, piece.iter().map(|(key, _)| (key.clone(), vec![2])));
+    }
     stored.assert_whole(&local);
 
     stored.delete(&mut local.redis(0), taken.into_iter().map(|(key, _)| key));
-    await_status(&local, "there is room again, and the upgrade is done", |it| {
+    await_status(&local, "there is room again", |it| {
         it["space"] == "Ample" && it["healthy"] == true
     });
     assert_goes_on(&mut local, &mut stored);
@@ -252,18 +213,10 @@ fn assert_whole_without(local: &mut Local, stored: &Stored, server: usize) {
     local.wait_serving();
 }
 
-/// A healthy cluster can do without any one server, so no table or record is left half upgraded.
-pub fn each_replica_has_everything_afterwards(release: Release) {
-    let mut local = release.cluster("planner");
-    let stored = Stored::fill(&local, release);
-    upgrade(&mut local);
-    (0..SERVERS).for_each(|server| assert_whole_without(&mut local, &stored, server));
-}
-
 pub fn old_servers_that_are_labelled_can_lose_a_rack(release: Release) {
     let mut local = release.cluster("planner");
     let stored = Stored::fill(&local, release);
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     local.json("label --rack a memory-server-0 memory-server-1");
     local.json("label --rack b memory-server-2");
     await_status(&local, "they are apart", |it| it["in_one_rack"] == 0 && it["healthy"] == true);
@@ -283,42 +236,14 @@ pub fn keys_still_expire(release: Release) {
     let (lasting, mut pipeline) = (local.fill(KEYS), redis::pipe());
     for nth in 0..KEYS {
         // Some expire before the upgrade, some during it and the rest after it.
-        let at = unix_millis() + 15 * nth as i64;
+        let at = unix_millis() + 25 * nth as i64;
         pipeline.cmd("SET").arg((format!("brief:{nth}"), 1, "PXAT", at));
     }
     pipeline.exec(&mut local.redis(0)).unwrap();
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     renew_nodes(&mut local);
     eventually("they are gone", || redis::cmd("DBSIZE").query(&mut local.redis(0)) == Ok(KEYS));
     local.assert_holds(0, &lasting);
-}
-
-pub fn the_old_release_refuses_upgraded_folders_and_harms_none(release: Release) {
-    let mut local = release.cluster("planner");
-    let mut stored = Stored::fill(&local, release);
-    stop_in_order(&mut local);
-    upgrade(&mut local);
-    stored.assert_whole(&local);
-
-    // All are stopped, so that no coordinator could refill another's harmed folder.
-    kill(&mut local, coordinators());
-    for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(release.binary()).args(&coordinator.command[1..]), "it has format 1.6");
-    }
-    restart(&mut local, coordinators());
-    local.wait_serving();
-    // Servers that show no clock leave only the coordinators as witnesses, and new ones count after 2 s.
-    Traffic::start(&local, &stored).stop(&mut stored);
-    assert_goes_on(&mut local, &mut stored);
-}
-
-pub fn a_dump_loads_whole(release: Release) {
-    let old = release.cluster("planner");
-    let stored = Stored::fill(&old, release);
-    release.run(&old, "dump all.dump");
-    let new = Local::start();
-    succeeds(new.command("load").arg(old.path("all.dump")));
-    stored.without_ids().assert_whole(&new);
 }
 
 /// Only 0.2.0 took ids right after a loss.
@@ -335,7 +260,7 @@ pub fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss(release
     stored.add_hashes(&mut redis);
     stored.add_ids(&mut redis);
 
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     eventually("each repeat is answered", || stored.repeat(&mut local.redis(1)).is_empty());
     stored.assert_whole(&local);
 }
@@ -353,7 +278,7 @@ pub fn a_refund_with_the_id_of_an_earlier_spend_is_refused(release: Release) {
     eventually("every spend is answered", || {
         !all(&local, "HS.SPEND").iter().any(|it| matches!(it, redis::Value::ServerError(_)))
     });
-    upgrade(&mut local);
+    upgrade(&mut local, release);
     let unclear = Error::IdUnclear.to_string();
     for command in ["HS.SPEND", "HS.INCRBY"] {
         eventually("each is refused for its id", || {

@@ -33,7 +33,7 @@ pub struct Stored {
 impl Stored {
     pub fn fill(local: &Local, release: Release) -> Self {
         let mut stored = Self { strings: local.fill(20_000), ..Self::default() };
-        stored.has_unclear_ids = release.pool_format() < 4;
+        stored.has_unclear_ids = release < Release::V0_4;
         let mut redis = local.redis(1);
         let odd =
             [(vec![], vec![]), ((0..=255).collect(), vec![0]), (vec![7; 4096], vec![9; 1 << 20])];

@@ -6,8 +6,8 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space,
-    StubChange, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, SegmentState, Space, StubChange,
+    Topic,
 };
 
 use super::State;
@@ -83,15 +83,6 @@ impl State {
         }
     }
 
-    /// Release 0.4.0 did not say how old its pages were, so a ledger that loses any of them counts as behind.
-    pub(super) fn age_older_pages(&mut self) {
-        let all = Progress { pages: u64::MAX, version: self.map.version, ..Progress::default() };
-        let segments = self.map.feed.items.keys().filter(|topic| topic.segment.is_some());
-        for topic in Vec::from_iter(segments.copied()) {
-            self.change(Change::Feed(FeedChange::Aged(topic, all)));
-        }
-    }
-
     fn is_open(&self, topic: Topic) -> bool {
         let open = SegmentState::Open(topic.writer);
         topic.segment.is_some_and(|id| self.segment_is(id, topic.version, open))
@@ -142,7 +133,7 @@ impl State {
     fn draw_border(&mut self, writer: Incarnation, border: Border, shards: Vec<ShardId>) {
         let topic = Topic { version: self.next_version(), writer, segment: None };
         self.list(topic, Some(border));
-        if self.map.feed.items.contains_key(&topic) && !self.map.before(Rules::V0_5) {
+        if self.map.feed.items.contains_key(&topic) {
             self.change(Change::Feed(FeedChange::Passed(topic, shards)));
         }
     }
@@ -227,9 +218,7 @@ impl State {
         while let Some(item) = self.item_in_the_way() {
             for id in item.readers.clone() {
                 let prefixes = self.map.feed.ledgers[&id].prefixes.clone();
-                if !self.map.before(Rules::V0_5) {
-                    self.change(Change::Feed(FeedChange::Dropped(id, Some(prefixes.clone()))));
-                }
+                self.change(Change::Feed(FeedChange::Dropped(id, Some(prefixes.clone()))));
                 self.note_kept(prefixes);
                 self.drop_ledger(id);
             }
@@ -282,18 +271,6 @@ impl State {
 mod tests {
     use super::*;
     use crate::state::tests::with_servers;
-
-    #[test]
-    fn the_pages_of_release_0_4_count_as_aged() {
-        let mut state = with_servers(3);
-        state.map.globals.rules = Rules::V0_4;
-        state.follow(Incarnation(1), LedgerId(1), LedgerId(0), Vec::new());
-        let segment = Some(SegmentId(1));
-        let topic = Topic { version: state.map.version, writer: Incarnation(2), segment };
-        state.list(topic, None);
-        state.adopt(Rules::LATEST);
-        assert_eq!(state.map.feed.aged.get(&topic).map(|it| it.pages), Some(u64::MAX));
-    }
 
     #[test]
     fn a_late_repeat_brings_no_former_ledger_back() {

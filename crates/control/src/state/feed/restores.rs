@@ -2,7 +2,7 @@
 
 use hotshard_format::feed::Selection;
 use hotshard_format::ids::MapVersion;
-use hotshard_map::{Change, FeedChange, Guard, RestoreStep, Restores, Rules};
+use hotshard_map::{Change, FeedChange, Guard, RestoreStep, Restores};
 
 use crate::state::State;
 
@@ -12,13 +12,13 @@ impl State {
         edit(&mut restores);
         restores.kept.sort();
         restores.kept.dedup();
-        if restores != self.map.feed.restores && !self.map.before(Rules::V0_5) {
+        if restores != self.map.feed.restores {
             self.change(Change::Feed(FeedChange::Restores(restores)));
         }
     }
 
     fn raise_guard(&mut self, prefixes: Vec<Vec<u8>>, guard: Guard) {
-        if prefixes.is_empty() || self.map.before(Rules::V0_5) {
+        if prefixes.is_empty() {
             return;
         }
         let version = self.barrier();
@@ -55,15 +55,6 @@ impl State {
             feed.prefixes().chain(&feed.restores.kept).cloned().collect(),
             Guard::Lost,
         );
-    }
-
-    /// Release 0.4.0 noted only which keys had been restored since the last accepted loss.
-    pub(in crate::state) fn guard_unrestored(&mut self) {
-        let (feed, loss) = (&self.map.feed, self.map.last_forfeit);
-        let older = feed.ledgers.values().filter(|row| row.has_past || row.since < loss);
-        let mut prefixes = Vec::from_iter(older.flat_map(|row| row.prefixes.clone()));
-        prefixes.retain(|it| loss > MapVersion(0) && !Selection::cover(&feed.restored, it));
-        self.raise_guard(prefixes, Guard::Lost);
     }
 
     /// Whether the step would change anything.
@@ -165,7 +156,6 @@ impl State {
 mod tests {
     use std::num::NonZeroU32;
 
-    use hotshard_format::ids::{Incarnation, LedgerId};
     use hotshard_map::Run;
 
     use super::*;
@@ -174,7 +164,6 @@ mod tests {
     /// Its ledger has left the map, and then a loss was accepted.
     fn after_loss() -> State {
         let mut state = with_servers(3);
-        state.adopt(Rules::LATEST);
         state.note_kept(vec![b"k".into()]);
         state.note_forfeit();
         state
@@ -215,25 +204,6 @@ mod tests {
     }
 
     #[test]
-    fn an_upgrade_guards_the_keys_that_are_lost_and_not_yet_restored() {
-        for (is_lost, is_restored) in [(false, false), (true, false), (true, true)] {
-            let mut state = with_servers(3);
-            state.map.globals.rules = Rules::V0_4;
-            let (prefixes, part) = (vec![b"k".to_vec()], (NonZeroU32::MIN, NonZeroU32::MIN));
-            state.follow(Incarnation(1), LedgerId(2), LedgerId(1), prefixes.clone());
-            if is_lost {
-                state.note_forfeit();
-            }
-            if is_restored {
-                state.note_restored(Selection { prefixes, part }, state.map.last_forfeit);
-            }
-            state.adopt(Rules::LATEST);
-            let guard = (is_lost && !is_restored).then_some(Guard::Lost);
-            assert_eq!(state.map.feed.restores.guard(b"key"), guard);
-        }
-    }
-
-    #[test]
     fn a_late_beginning_reopens_nothing() {
         for ending in [end(1), RestoreStep::Forgo] {
             let mut state = after_loss();
@@ -250,7 +220,6 @@ mod tests {
     fn a_run_that_replaces_live_keys_guards_them_until_it_ends_or_is_given_up() {
         for ending in [end(1), RestoreStep::Forgo] {
             let mut state = with_servers(3);
-            state.adopt(Rules::LATEST);
             state.note_kept(vec![b"k".into()]);
             begin(&mut state, 1, Guard::Replaced);
             let restores = &state.map.feed.restores;

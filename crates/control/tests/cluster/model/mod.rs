@@ -41,7 +41,6 @@ pub struct Shape {
     pub index_budget: u64,
     pub policy: Policy,
     pub seed: u64,
-    pub pool_format: u16,
 }
 
 impl Default for Shape {
@@ -56,7 +55,6 @@ impl Default for Shape {
             index_budget: u64::MAX,
             policy: Policy::Planner,
             seed: 1,
-            pool_format: hotshard_format::POOL_FORMAT,
         }
     }
 }
@@ -122,8 +120,6 @@ pub struct Cluster {
     /// How often a leader has offered the lead, and whether it is then left with it.
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
-    /// The one that the leader's commands name. Raising it upgrades the pool.
-    pub pool_format: u16,
     config: Config,
     /// Whether the servers' addresses are names.
     pub has_names: bool,
@@ -182,7 +178,6 @@ impl Cluster {
             apart: Vec::new(),
             hand_overs: 0,
             hand_overs_fail: false,
-            pool_format: shape.pool_format,
             config,
             has_names: true,
             aliases: Vec::new(),
@@ -311,9 +306,7 @@ impl Cluster {
                 }
             }
             Output::Propose(_) | Output::Gossip(_) if self.cut_off == Some(from) => {}
-            Output::Propose(command) => {
-                self.uncommitted.push_back(command.with_pool_format(self.pool_format))
-            }
+            Output::Propose(command) => self.uncommitted.push_back(command),
             Output::Gossip(gossip) => {
                 for (id, other) in self.coordinators.iter_mut().enumerate() {
                     let is_apart = [from, id].iter().all(|it| self.apart.contains(it));

@@ -288,8 +288,24 @@ impl Node {
         let rows = &self.map.shards;
         let follow = |Advice { shard, epoch, placement }| match rows[shard.index()].placement.owned
         {
-            true => Proposal::Bequeath { shard, epoch, placement, sees_table: true },
-            false => Proposal::Reshape { shard, epoch, placement, adopt: None },
+            true => Proposal::EndEpoch {
+                shard,
+                epoch,
+                placement,
+                adopt: None,
+                sees_table: Some(true),
+                start: 0,
+                fed: Default::default(),
+            },
+            false => Proposal::EndEpoch {
+                shard,
+                epoch,
+                placement,
+                adopt: None,
+                sees_table: None,
+                start: 0,
+                fed: Default::default(),
+            },
         };
         let mut proposals: Vec<Proposal> = self.advice.drain(..).map(follow).collect();
         for (shard, _) in self.map.bequests().filter(|_| !self.loads_nothing) {
@@ -327,7 +343,12 @@ impl Node {
                 {
                     Some(Proposal::Room { evicted, attempt, segments: 1, avoid: Vec::new() })
                 }
-                None => Some(Proposal::Decide { evicted, attempt, tail: Tail::default() }),
+                None => Some(Proposal::EndLog {
+                    evicted,
+                    attempt,
+                    tail: Tail::default(),
+                    border: hotshard_map::Border::Lost,
+                }),
             });
         }
         if self.map.members[&id].state == MemberState::Draining

@@ -247,11 +247,7 @@ fn accepting_a_loss_gives_no_server_up_during_a_takeover() {
     let pool = old.cluster.servers.clone();
     let new = replace_all(&mut old, |new| cut(new, &[0, 1, 2], &pool));
     eventually("it is refused", || {
-        let request = Request::AcceptLoss {
-            give_up_servers: true,
-            waited: A_WHILE,
-            saved: Default::default(),
-        };
+        let request = Request::AcceptLoss { give_up_servers: true, waited: A_WHILE };
         matches!(new.client().request(request), Err(Error::Refused(Refusal::MayBeInUse(_))))
             .then_some(())
     });

@@ -1,15 +1,14 @@
 //! Carries committed changes into the tables, by compare-and-swap and in the order of commit.
 //!
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
-//! steward has moved the slot on, finds something else and does nothing. One that finds damage, or a
-//! former table's cell that has no check, is sent again to replace that. Damage may lie over a successor's
+//! steward has moved the slot on, finds something else and does nothing. One that finds damage
+//! is sent again to replace that. Damage may lie over a successor's
 //! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::context::proof).
 
 use hotshard_format::ids::{BatchNumber, ServerId, ShardId};
-use hotshard_format::layout::padded;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::table::Cell;
+use hotshard_format::table::{CELL_BYTES, Cell, as_cell, offset_of};
 use hotshard_map::Extent;
 use hotshard_wire::prefetch::{prefetch_span, prefetch_whole};
 use hotshard_wire::verb::Verb;
@@ -27,9 +26,8 @@ use crate::context::tokens::{Advance, Brief, Bundle, Swap};
 
 impl Brief {
     fn swap(self, server: ServerId, (batch, logged): (BatchNumber, &Logged), old: Cell) -> Swap {
-        let (Self { born, nth, width, awaited }, &Logged { of, position, new, .. }) =
-            (self, logged);
-        Swap { of, batch, nth, server, born, position, old, width, new, awaited }
+        let (Self { born, nth, awaited }, &Logged { of, position, new, .. }) = (self, logged);
+        Swap { of, batch, nth, server, born, position, old, new, awaited }
     }
 }
 
@@ -90,23 +88,20 @@ impl WriteBack {
         (batch, nth): (BatchNumber, u32),
         logged @ &Logged { of, position, old, new, .. }: &Logged,
     ) -> (usize, u8) {
-        let (tables, layout) = (&ctx.shard(of.shard()).tables, ctx.map.layout(of.shard()));
-        let (born, width) = (tables.born, layout.shape().cell_bytes() as u8);
-        let old = layout.cell(position, old);
-        self.cells[nth as usize] = [old, layout.cell(position, new)];
+        let (tables, checks) = (&ctx.shard(of.shard()).tables, ctx.map.checks(of.shard()));
+        let born = tables.born;
+        let old = checks.cell(position, old);
+        self.cells[nth as usize] = [old, checks.cell(position, new)];
         let mut awaited = 0;
         for table in &tables.replicas {
-            let brief =
-                Brief { born, nth, width, awaited: awaited == 0 || upheld(Rule::WriteThrough) };
+            let brief = Brief { born, nth, awaited: awaited == 0 || upheld(Rule::WriteThrough) };
             awaited += u8::from(brief.awaited);
             let Gathered { swaps, version } = self.gathered.entry(table.server).or_default();
-            swaps.push((brief, table.offset + layout.shape().offset(position)));
-            if layout.checks.is_some() {
-                *version = new.version().max(*version);
-            }
+            swaps.push((brief, table.offset + offset_of(position)));
+            *version = new.version().max(*version);
         }
         for stale in &tables.stale {
-            let brief = Brief { born, nth, width, awaited: true };
+            let brief = Brief { born, nth, awaited: true };
             let swap = brief.swap(stale.replica.server, (batch, logged), old);
             awaited += u8::from(self.missed.add(log, &self.catch_up, swap));
         }
@@ -119,8 +114,7 @@ impl WriteBack {
                 continue;
             }
             let cells = |brief: &Brief| &self.cells[brief.nth as usize];
-            let verbs =
-                swaps.iter().map(|(brief, offset)| verb(*offset, cells(brief), brief.width));
+            let verbs = swaps.iter().map(|(brief, offset)| verb(*offset, cells(brief)));
             let sent = swaps.iter().map(|(brief, _)| (*brief, cells(brief)[0]));
             let bundle = Bundle { batch, swaps: sent.clone().collect() };
             if !ctx.pool.send(server, &Vec::from_iter(verbs), Purpose::WriteBack(bundle)) {
@@ -149,8 +143,8 @@ impl WriteBack {
                 self.unsent.push(whole());
                 continue;
             };
-            let found = results.split_off(..usize::from(brief.width));
-            let found = padded(found.expect("each swap has a result"));
+            let found = results.split_off(..CELL_BYTES);
+            let found = as_cell(found.expect("each swap has a result"));
             if found == old || self.follow_up(ctx, whole(), found) {
                 log.swapped((batch, brief.nth), brief.awaited);
             }
@@ -163,19 +157,17 @@ impl WriteBack {
         if ctx.shard(swap.of.shard()).tables.born != swap.born {
             return true;
         }
-        let (layout, Swap { position, new, .. }) = (ctx.map.layout(swap.of.shard()), swap);
-        let (shape, sound) = (layout.shape(), layout.sound(position, &found));
-        let slot = sound.or_else(|| layout.legible(position, &found));
-        // A cell without a check may look newer for a flipped bit.
-        let believed = if shape.is_former { sound } else { slot };
-        let has_it = believed.is_some_and(|slot| !shape.is_after(new, slot));
-        let is_whole = if shape.is_former { slot.is_some() } else { has_it && sound.is_some() };
+        let (checks, Swap { position, new, .. }) = (ctx.map.checks(swap.of.shard()), swap);
+        let sound = checks.slot(position, &found);
+        let slot = sound.or_else(|| checks.corrected(position, &found));
+        let has_it = slot.is_some_and(|slot| !new.is_after(slot));
+        let is_whole = has_it && sound.is_some();
         ctx.note_damaged_slots(swap.of.shard(), (!is_whole && ctx.holds_lease()).into());
         if has_it {
             return true;
         }
         // No damage to a later slot can be expected to give the very version before.
-        let before = layout.legible(position, &swap.old).map(Slot::version);
+        let before = checks.corrected(position, &swap.old).map(Slot::version);
         if found != Cell::default() && slot.is_some_and(|slot| Some(slot.version()) == before) {
             self.send_again(ctx, Swap { old: found, ..swap });
         } else {
@@ -187,17 +179,15 @@ impl WriteBack {
     /// The caller must [`resume`](Self::resume) if the table may have gone out of use.
     pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
         let Some(table) = current_table(ctx, &swap) else { return self.unsent.push(swap) };
-        let layout = ctx.map.layout(swap.of.shard());
-        let Swap { batch, nth, server, born, position, old, width, new, awaited, .. } = swap;
-        let cells = [old, layout.cell(position, new)];
-        let verb = verb(table.offset + layout.shape().offset(position), &cells, width);
-        let bundle = Bundle { batch, swaps: [(Brief { born, nth, width, awaited }, old)].into() };
+        let checks = ctx.map.checks(swap.of.shard());
+        let Swap { batch, nth, server, born, position, old, new, awaited, .. } = swap;
+        let cells = [old, checks.cell(position, new)];
+        let verb = verb(table.offset + offset_of(position), &cells);
+        let bundle = Bundle { batch, swaps: [(Brief { born, nth, awaited }, old)].into() };
         if !ctx.pool.send(server, &[verb], Purpose::WriteBack(bundle)) {
             self.unsent.push(swap);
         }
-        if layout.checks.is_some() {
-            self.poster.note_swap(server, new.version());
-        }
+        self.poster.note_swap(server, new.version());
     }
 
     /// Sends the swaps that had to wait, unless their tables are stale or have left the map.
@@ -242,8 +232,8 @@ impl WriteBack {
 }
 
 #[inline]
-fn verb(offset: u64, [old, new]: &[Cell; 2], width: u8) -> Verb<'_> {
-    Verb::Swap { offset, expected: &old[..width.into()], new: &new[..width.into()] }
+fn verb(offset: u64, [old, new]: &[Cell; 2]) -> Verb<'_> {
+    Verb::Swap { offset, expected: old, new }
 }
 
 /// The swap's table, if it is in the map and not stale.
@@ -268,9 +258,9 @@ mod tests {
         let slot = Slot::in_batch(7, 0, 24, false);
         let first = slot.after(Slot::UNUSED);
         let (old, new) = (slot.after(first), slot.after(slot.after(first)));
-        let layout = with_tables([]).map.layout(ShardId(0));
+        let checks = with_tables([]).map.checks(ShardId(0));
         let flipped = |slot, bits: u8| {
-            let mut cell = layout.cell(0, slot);
+            let mut cell = checks.cell(0, slot);
             cell[5] ^= bits;
             cell
         };
@@ -283,19 +273,9 @@ mod tests {
             let (server, of) = (ServerId(1), Fingerprint::new(ShardId(0), 7));
             let mut ctx = with_tables([Extent { server, offset: 0 }]);
             ctx.lease = Moment::NEVER;
-            let (batch, nth, born, position, width, awaited) = Default::default();
-            let swap = Swap {
-                of,
-                batch,
-                nth,
-                server,
-                born,
-                position,
-                old: flipped(old, 0),
-                width,
-                new,
-                awaited,
-            };
+            let (batch, nth, born, position, awaited) = Default::default();
+            let swap =
+                Swap { of, batch, nth, server, born, position, old: flipped(old, 0), new, awaited };
             let mut write_back = WriteBack::default();
             assert!(!write_back.follow_up(&mut ctx, swap, found));
             assert_eq!(write_back.unsent().any(|it| it.old == found), is_replaced, "{found:?}");

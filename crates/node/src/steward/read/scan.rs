@@ -50,7 +50,7 @@ pub fn scan(
         return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
     }
     if shard.index.awaits_in(first..end) {
-        return asker.turn_away(ctx, ctx.why_awaited(shard.id));
+        return asker.turn_away(ctx, Unreadable::ForNow);
     }
     if shard.index.lost_in(first..end).next().is_some() {
         return asker.turn_away(ctx, Unreadable::Lost);

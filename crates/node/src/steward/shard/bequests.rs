@@ -7,6 +7,7 @@ use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use hotshard_format::table::positions_in;
 use hotshard_map::Proposal;
 
 use super::ShardState;
@@ -50,13 +51,15 @@ impl Kept {
     /// A segment may have been freed while nobody had the index. Lost slots get their versions here.
     fn page(&self, ctx: &Context, id: ShardId, page: u32) -> Vec<Slot> {
         let buckets = self.index.page_range(page);
-        let positions = self.index.shape().positions(buckets.clone());
+        let positions = positions_in(buckets.clone());
         let slots = positions.zip(buckets.flat_map(|bucket| self.index.slots(bucket)));
         Vec::from_iter(slots.map(|(position, slot)| {
             let is_freed = !(slot.is_empty() || slot.is_lost())
                 && ctx.map.known_record(slot, self.version).is_none();
             match is_freed || slot.is_lost() && !slot.is_awaited() {
-                true => self.index.shape().lost_at(position).with_version(version_of_lost(ctx, id)),
+                true => {
+                    self.index.geometry().lost_at(position).with_version(version_of_lost(ctx, id))
+                }
                 false => slot,
             }
         }))
@@ -80,7 +83,7 @@ impl Bequests {
             return self.retired.add(index);
         }
         for position in undecided.into_iter().filter(|_| upheld(Rule::BequeathNoUndecided)) {
-            index.set(position, index.shape().lost_at(position).with_version(1));
+            index.set(position, index.geometry().lost_at(position).with_version(1));
         }
         let (version, holds_in) = (self.followed, epoch.next());
         let old = self.kept.insert(id, Kept { index, born, version, holds_in, was_shown: false });

@@ -12,6 +12,7 @@ use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use hotshard_format::table::{BUCKET_CELLS, positions_in};
 use hotshard_format::time::Moment;
 use hotshard_map::{BequestKind, Proposal};
 
@@ -162,16 +163,17 @@ impl ShardState {
         if slots.is_empty() || epoch != self.epoch || self.supplier(ctx) != Some(giver) {
             return;
         }
-        let (buckets, shape) = (self.index.page_range(page), self.index.shape());
-        let width = shape.width() as usize;
+        let (buckets, geometry) = (self.index.page_range(page), self.index.geometry());
+        let width = BUCKET_CELLS;
         assert_eq!(slots.len(), buckets.len() * width, "a giver supplies whole pages");
         let mut absent = Vec::from_iter(buckets.zip(slots.chunks(width)));
         absent.retain(|&(bucket, _)| !self.index.has_bucket(bucket));
         self.index.install_page(page, &[]);
         for (bucket, slots) in absent {
-            let positions = shape.positions(bucket..bucket + 1);
+            let positions = positions_in(bucket..bucket + 1);
             for (position, &slot) in positions.zip(slots) {
-                let lost = || shape.lost_at(position).with_version(version_of_lost(ctx, self.id));
+                let lost =
+                    || geometry.lost_at(position).with_version(version_of_lost(ctx, self.id));
                 let slot = if self.comes_too_late(ctx, slot) { lost() } else { slot };
                 self.index.set(position, slot);
             }

@@ -1,7 +1,7 @@
 //! Brings buckets from the tables into the index, and mends the tables on the way.
 //!
-//! The primary table is believed where its cells pass their checks. If one fails, or the table is of
-//! a former pool format, the other table is read too, and the two are [reconciled](super::reconcile).
+//! The primary table is believed where its cells pass their checks. If one fails, the other table is read
+//! too, and the two are [reconciled](super::reconcile).
 //!
 //! An evicted steward would mend damage from what its successor has changed since. So nothing is reconciled before a
 //! [proof](crate::context::proof) from after the reads.
@@ -14,7 +14,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::slot::Slot;
-use hotshard_format::table::Cell;
+use hotshard_format::table::{BUCKET_CELLS, Cell, cells_in, positions_in};
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
@@ -82,10 +82,8 @@ impl ShardState {
         waiter: Waiter,
     ) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
-        let is_refused = tables.await_acceptance() && !self.may_be_supplied(ctx);
-        let is_lost = self.has_no_source(ctx) || is_refused;
-        let missing = if is_lost { Unreadable::Lost } else { Unreadable::ForNow };
-        let primary = *tables.replicas.first().filter(|_| tables.suffice()).ok_or(missing)?;
+        let missing = if self.has_no_source(ctx) { Unreadable::Lost } else { Unreadable::ForNow };
+        let primary = *tables.replicas.first().ok_or(missing)?;
         let (epoch, behind) = (self.epoch, self.mends.before_read(ctx, self.id));
         let fetch = Fetch { of, epoch, page, waiter, behind, first: None, proof: None };
         self.read(ctx, primary, fetch).then_some(()).ok_or(Unreadable::ForNow)
@@ -105,7 +103,7 @@ impl ShardState {
             Some(page) => ArrayVec::from_iter([self.index.page_range(page)]),
             None => self
                 .index
-                .shape()
+                .geometry()
                 .buckets_of(fetch.of.tag())
                 .take(most)
                 .map(|at| at..at + 1)
@@ -144,14 +142,13 @@ impl ShardState {
     ) -> Option<Fetched> {
         let (first, tables) = (fetch.first.take(), ctx.shard(self.id).tables.replicas.clone());
         let servers = first.iter().map(|first| first.server).chain([server]);
-        if !servers.enumerate().all(|(at, id)| tables.get(at).is_some_and(|it| it.server == id))
-            || !ctx.shard(self.id).tables.suffice()
-        {
+        if !servers.enumerate().all(|(at, id)| tables.get(at).is_some_and(|it| it.server == id)) {
             return Some(Fetched::Failed);
         }
-        let (runs, checks) = (self.runs(&fetch), ctx.map.layout(self.id).checks);
-        let needs_both = checks.is_none() || matches!(fetch.waiter, Waiter::Renewal);
-        if let Some(checks) = checks.filter(|_| first.is_none() && !needs_both)
+        let (runs, checks) = (self.runs(&fetch), ctx.map.checks(self.id));
+        let needs_both = matches!(fetch.waiter, Waiter::Renewal);
+        if first.is_none()
+            && !needs_both
             && let buckets = runs.iter().cloned().flatten().zip(bytes.chunks(BUCKET_BYTES as usize))
             && let Some(plain) =
                 Option::<SmallVec<[_; 3]>>::from_iter(buckets.map(|(at, it)| checks.bucket(at, it)))
@@ -192,23 +189,16 @@ impl ShardState {
         runs: &[Range<u32>],
         opinions: &[(Extent, &[u8])],
     ) -> bool {
-        let (layout, is_written) = (ctx.map.layout(self.id), ctx.map.is_written(self.id));
+        let (checks, is_written) = (ctx.map.checks(self.id), ctx.map.is_written(self.id));
         opinions.iter().all(|(_, bytes)| {
             let [own, first] = [bytes, &opinions[0].1].map(|it| it.chunks(BUCKET_BYTES as usize));
             own.zip(first).zip(runs.iter().cloned().flatten()).all(|((own, first), number)| {
                 let is_fine = |(position, cell): (u32, Cell)| {
-                    let slot = match layout.checks {
-                        Some(checks) => checks.slot(position, &cell),
-                        None => layout.legible(position, &cell),
-                    };
+                    let slot = checks.slot(position, &cell);
                     !is_written && cell == Cell::default() || slot.is_some_and(|it| !it.is_lost())
                 };
-                (own == first || layout.checks.is_some() && self.index.has_bucket(number))
-                    && layout
-                        .shape()
-                        .positions(number..number + 1)
-                        .zip(layout.cells(own))
-                        .all(is_fine)
+                (own == first || self.index.has_bucket(number))
+                    && positions_in(number..number + 1).zip(cells_in(own)).all(is_fine)
             })
         })
     }
@@ -260,8 +250,7 @@ impl ShardState {
         if let Some(page) = fetch.page {
             return self.index.install_page(page, slots);
         }
-        for (run, slots) in runs.into_iter().zip(slots.chunks(self.index.shape().width() as usize))
-        {
+        for (run, slots) in runs.into_iter().zip(slots.chunks(BUCKET_CELLS)) {
             self.index.install_bucket(run.start, slots);
         }
     }
@@ -271,10 +260,8 @@ impl ShardState {
 mod tests {
     use hotshard_format::ids::ShardId;
     use hotshard_format::time::Moment;
-    use hotshard_map::{Stale, Writers};
 
     use super::super::with_tables;
-    use hotshard_format::ids::Epoch;
 
     use super::*;
 
@@ -296,27 +283,6 @@ mod tests {
             shard.fetch_released(&mut ctx, *fetch, is_proven);
             assert_eq!(ctx.counters.damaged_slots > 0, is_proven);
             assert_eq!(shard.index.has_bucket(0), is_proven);
-        }
-    }
-
-    #[test]
-    fn a_former_table_is_not_read_alone_until_that_is_accepted() {
-        let [one, other] = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 });
-        let (since, epoch, left, writers) =
-            (Default::default(), Epoch(0), Default::default(), Writers::only(Default::default()));
-        let stale = Stale { replica: other, since, epoch, left, writers };
-        for (stale, is_accepted, suffice, why) in [
-            (vec![stale], false, false, Unreadable::ForNow),
-            (vec![], false, false, Unreadable::Lost),
-            // No link is open.
-            (vec![], true, true, Unreadable::ForNow),
-        ] {
-            let mut ctx = with_tables([one]);
-            let tables = &mut ctx.map.shards[0].tables;
-            (tables.generation, tables.stale, tables.is_accepted) = (None, stale, is_accepted);
-            assert_eq!(tables.suffice(), suffice);
-            let shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
-            assert_eq!(shard.fetch_page(&mut ctx, 0, Waiter::Load), Err(why));
         }
     }
 }

@@ -5,8 +5,8 @@
 
 use arrayvec::ArrayVec;
 use hotshard_format::ids::{ServerId, ShardId};
-use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
+use hotshard_format::table::{Checks, positions_in};
 use hotshard_map::Mark;
 use hotshard_wire::verb::Verb;
 
@@ -32,11 +32,11 @@ pub enum Ended {
 }
 
 impl FreshRun {
-    pub fn new(shard: &ShardState, layout: Layout, page: u32) -> Self {
+    pub fn new(shard: &ShardState, checks: Checks, page: u32) -> Self {
         let pages = page..(page + RUN_PAGES).min(shard.index.pages());
         let buckets = page * PAGE_BUCKETS..shard.index.page_range(pages.end - 1).end;
-        let positions = layout.shape().positions(buckets);
-        let unused = layout.encode(positions.start, positions.map(|_| Slot::UNUSED)).into();
+        let positions = positions_in(buckets);
+        let unused = checks.encode(positions.start, positions.map(|_| Slot::UNUSED)).into();
         Self { shard: shard.id, born: shard.born, pages, unused, done: ArrayVec::new() }
     }
 
@@ -103,8 +103,8 @@ mod tests {
     #[test]
     fn a_run_counts_only_if_the_table_had_all_zeros_or_all_of_it() {
         let (mut ctx, shard) = new_shard();
-        let layout = ctx.map.layout(shard.id);
-        let unused = layout.encode(0, [Slot::UNUSED; 8]);
+        let checks = ctx.map.checks(shard.id);
+        let unused = checks.encode(0, [Slot::UNUSED; 8]);
         let mixed = [&unused[..128], &ZEROS[..128]].concat();
         for (found, ended) in [
             (Some(&ZEROS[..256]), Ended::Written),
@@ -113,7 +113,7 @@ mod tests {
             (None, Ended::Failed),
         ] {
             assert_eq!(
-                FreshRun::new(&shard, layout, 0).swapped(&mut ctx, (ServerId(1), found)),
+                FreshRun::new(&shard, checks, 0).swapped(&mut ctx, (ServerId(1), found)),
                 Some(ended)
             );
         }

@@ -10,8 +10,8 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::BatchNumber;
-use hotshard_format::layout::Shape;
 use hotshard_format::slot::Slot;
+use hotshard_format::table::{BUCKET_CELLS, Geometry, bucket_of, positions_in};
 use hotshard_wire::prefetch::{ends, prefetch, prefetch_each, prefetch_span};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -50,7 +50,7 @@ pub fn prefetch_slots(places: &[(&Index, Range<u32>)]) {
     prefetch_each(pages.map(ends));
     let mut runs = ArrayVec::<_, { 3 * STRIDE }>::new();
     for (index, at) in places {
-        runs.extend(index.run(index.shape.bucket_of(at.start)).map(|run| (run, at)));
+        runs.extend(index.run(bucket_of(at.start)).map(|run| (run, at)));
     }
     runs.iter().for_each(|(run, _)| prefetch::<Run>(run));
     prefetch_each(runs.iter().map(|&(run, at)| {
@@ -79,7 +79,7 @@ pub struct Index {
     pages: Vec<Option<Page>>,
     /// The positions of the lost slots that have been seen, whether or not their buckets are still here.
     lost: BTreeSet<u32>,
-    shape: Shape,
+    geometry: Geometry,
     /// The number of buckets in `pages`, and of the keys in them.
     paged: u32,
     keys: u32,
@@ -98,25 +98,25 @@ impl Index {
     pub const FOR_SEARCH: usize = std::mem::offset_of!(Self, paged);
 
     /// An index of such a table, with nothing in memory.
-    pub fn new(shape: Shape) -> Self {
-        let pages = (0..shape.buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
-        let tally = Tally::new(shape.buckets.div_ceil(PAGE_BUCKETS));
+    pub fn new(geometry: Geometry) -> Self {
+        let pages = (0..geometry.buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
+        let tally = Tally::new(geometry.buckets.div_ceil(PAGE_BUCKETS));
         let (loose, lost, awaited, paged, keys, bytes, awaitings) = Default::default();
-        Self { shape, pages, lost, loose, paged, keys, bytes, tally, awaited, awaitings }
+        Self { geometry, pages, lost, loose, paged, keys, bytes, tally, awaited, awaitings }
     }
 
-    pub fn shape(&self) -> Shape {
-        self.shape
+    pub fn geometry(&self) -> Geometry {
+        self.geometry
     }
 
     pub fn buckets(&self) -> u32 {
-        self.shape.buckets
+        self.geometry.buckets
     }
 
     /// The page that a position is in.
     #[inline]
     pub fn page_of(&self, position: u32) -> u32 {
-        self.shape.bucket_of(position) / PAGE_BUCKETS
+        bucket_of(position) / PAGE_BUCKETS
     }
 
     pub fn pages(&self) -> u32 {
@@ -146,7 +146,7 @@ impl Index {
 
     /// The positions of the lost slots that have been seen in these buckets.
     pub fn lost_in(&self, buckets: Range<u32>) -> impl Iterator<Item = u32> {
-        self.lost.range(self.shape.positions(buckets)).copied()
+        self.lost.range(positions_in(buckets)).copied()
     }
 
     pub fn has_lost_slots(&self) -> bool {
@@ -163,12 +163,12 @@ impl Index {
     }
 
     pub fn awaits_in(&self, buckets: Range<u32>) -> bool {
-        self.awaited.range(self.shape.positions(buckets)).next().is_some()
+        self.awaited.range(positions_in(buckets)).next().is_some()
     }
 
     /// Puts what has been found out in place of a slot that was awaited.
     pub fn settle(&mut self, position: u32, slot: Slot) {
-        match self.has_bucket(self.shape.bucket_of(position)) {
+        match self.has_bucket(bucket_of(position)) {
             true => self.set(position, slot),
             false => self.note_loss(position, slot),
         }
@@ -206,13 +206,13 @@ impl Index {
 
     #[inline]
     fn positions(&self, bucket: u32) -> Range<u32> {
-        self.shape.positions(bucket..bucket + 1)
+        positions_in(bucket..bucket + 1)
     }
 
     /// Which of its page's runs has a bucket.
     #[inline]
     fn nth_run(&self, bucket: u32) -> usize {
-        (bucket % PAGE_BUCKETS * self.shape.width() / RUN_SLOTS) as usize
+        (bucket % PAGE_BUCKETS * BUCKET_CELLS as u32 / RUN_SLOTS) as usize
     }
 
     /// The run that has a bucket, if that is here.
@@ -226,7 +226,7 @@ impl Index {
 
     #[inline]
     fn run_mut(&mut self, position: u32) -> (&mut Run, &mut BatchNumber) {
-        let bucket = self.shape.bucket_of(position);
+        let bucket = bucket_of(position);
         let nth = self.nth_run(bucket);
         match &mut self.pages[(bucket / PAGE_BUCKETS) as usize] {
             Some(page) => (&mut page.runs[nth], &mut page.needed),
@@ -241,7 +241,7 @@ impl Index {
     #[inline]
     pub fn find(&self, tag: u32) -> Option<Candidates> {
         let mut found = Candidates::new();
-        let buckets = self.shape.buckets_of(tag);
+        let buckets = self.geometry.buckets_of(tag);
         self.gather(buckets.clone(), &mut found, |slot| slot.tag() == tag)?;
         if self.has_lost_slots() {
             self.gather(buckets, &mut found, |slot| slot.is_lost() && slot.tag() != tag);
@@ -252,7 +252,7 @@ impl Index {
     /// The same, but if the first slot with the tag in its home `is_sought`, only that one. Most keys are there.
     #[inline]
     pub fn find_sure(&self, tag: u32, is_sought: impl FnOnce(Slot) -> bool) -> Option<Candidates> {
-        if let Some(home) = self.shape.choices(tag).0.filter(|_| !self.has_lost_slots())
+        if let Some(home) = self.geometry.choices(tag).0.filter(|_| !self.has_lost_slots())
             && let (mask, slots) = self.run(home)?.bucket(self.positions(home))
             && let Some((place, &slot)) = bits(mask).zip(slots).find(|(_, it)| it.tag() == tag)
             && is_sought(slot)
@@ -264,7 +264,7 @@ impl Index {
 
     /// Whether the tag has a home that is not here.
     pub fn lacks_home(&self, tag: u32) -> bool {
-        self.shape.choices(tag).0.is_some_and(|home| !self.has_bucket(home))
+        self.geometry.choices(tag).0.is_some_and(|home| !self.has_bucket(home))
     }
 
     #[inline]
@@ -288,23 +288,19 @@ impl Index {
 
     /// An empty slot for the tag that is not `reserved`, and whether taking it leaves the table crowded.
     pub fn vacancy(&self, tag: u32, reserved: impl Fn(u32) -> bool) -> Option<(u32, Slot, bool)> {
-        let width = self.shape.width();
+        let width = BUCKET_CELLS as u32;
         let free = |bucket| {
             let (run, first) = (self.run(bucket)?, self.positions(bucket).start);
             let mut mask = run.bucket(self.positions(bucket)).0 ^ ((1 << width) - 1);
             bits(mask).filter(|at| reserved(first + at)).for_each(|at| mask ^= 1 << at);
             bits(mask).next().map(|at| (first + at, run.get(first + at), width - mask.count_ones()))
         };
-        let (home, others) = self.shape.choices(tag);
+        let (home, others) = self.geometry.choices(tag);
         if let Some((position, slot, _)) = home.and_then(free) {
             return Some((position, slot, false));
         }
         let (position, slot, taken) = others.into_iter().filter_map(free).min_by_key(|it| it.2)?;
-        Some((
-            position,
-            slot,
-            taken + 1 >= if self.shape.is_former { width } else { CROWDED_OVERFLOW },
-        ))
+        Some((position, slot, taken + 1 >= CROWDED_OVERFLOW))
     }
 
     /// Keeps the bucket with this position in memory until the log has finished `batch`.
@@ -317,7 +313,7 @@ impl Index {
     #[inline]
     pub fn hold(&mut self, tag: u32, is_wanted: bool) {
         if !self.loose.is_empty() {
-            for at in self.shape.buckets_of(tag) {
+            for at in self.geometry.buckets_of(tag) {
                 self.loose.entry(at).and_modify(|it| it.grace = GRACE * u8::from(is_wanted));
             }
         }
@@ -325,7 +321,7 @@ impl Index {
 
     /// The slot at a position, if its bucket is here.
     pub fn get(&self, position: u32) -> Option<Slot> {
-        Some(self.run(self.shape.bucket_of(position))?.get(position))
+        Some(self.run(bucket_of(position))?.get(position))
     }
 
     #[inline]
@@ -368,7 +364,7 @@ impl Index {
             return;
         }
         let (buckets, mut parts) = (self.page_range(page), slots.chunks(RUN_SLOTS as usize));
-        let firsts = self.shape.positions(buckets.clone()).step_by(RUN_SLOTS as usize);
+        let firsts = positions_in(buckets.clone()).step_by(RUN_SLOTS as usize);
         let mut runs =
             Box::from_iter(firsts.map(|first| Run::new(first, parts.next().unwrap_or_default())));
         let mut needed = BatchNumber(0);
@@ -457,7 +453,7 @@ mod tests {
     use super::*;
 
     fn index_of(buckets: u32) -> Index {
-        Index::new(Shape { buckets, is_former: false })
+        Index::new(Geometry { buckets })
     }
 
     /// The keys are spread as by a hash.
@@ -491,7 +487,7 @@ mod tests {
     fn buckets_stay_for_a_write_that_waits_but_not_for_ever() {
         let mut index = index_of(100);
         for (is_released, expected) in [(true, 0), (false, GRACE.into())] {
-            index.shape.buckets_of(7).for_each(|at| index.install_bucket(at, &[]));
+            index.geometry.buckets_of(7).for_each(|at| index.install_bucket(at, &[]));
             index.hold(7, true);
             index.hold(7, !is_released);
             let sheddings = std::iter::from_fn(|| (index.shed(BatchNumber(0)), index.find(7)).1);
@@ -514,13 +510,13 @@ mod tests {
         /// Inserts and deletes, with buckets and pages fetched and dropped, against a plain map.
         #[test]
         fn agrees_with_a_map(
-            buckets in 1u32..150, is_former: bool,
+            buckets in 1u32..150,
             steps in proptest::collection::vec((1u32..200, 0u8..8), 1..600),
         ) {
-            let shape = Shape { buckets, is_former };
-            let width = shape.width() as usize;
+            let geometry = Geometry { buckets };
+            let width = BUCKET_CELLS;
             let mut table = vec![Slot::UNUSED; buckets as usize * width];
-            let (mut index, mut twin) = (Index::new(shape), BTreeMap::new());
+            let (mut index, mut twin) = (Index::new(geometry), BTreeMap::new());
             for (key, action) in steps {
                 let tag = key.wrapping_mul(0x85EB_CA6B);
                 let page = key % index.pages();
@@ -529,7 +525,7 @@ mod tests {
                     1 => index.install_page(page, &table[(page * PAGE_BUCKETS) as usize * width..]),
                     _ => {}
                 }
-                for at in shape.buckets_of(tag) {
+                for at in geometry.buckets_of(tag) {
                     index.install_bucket(at, &table[at as usize * width..][..width]);
                 }
                 let found = index.find(tag).unwrap();

@@ -48,7 +48,7 @@ impl Loader {
                 let row = ctx.shard(shard.id);
                 let fits = planned + row.tables.index_bytes() <= ctx.config.index_budget();
                 // With no table left, a whole index can still be saved, and a part of one cannot.
-                shard.loading.keep = row.placement.owned && fits && row.tables.suffice()
+                shard.loading.keep = row.placement.owned && fits && !row.tables.replicas.is_empty()
                     || !ctx.map.can_load(&row.tables) && shard.has_custody(ctx);
                 planned += if shard.loading.keep { row.tables.index_bytes() } else { 0 };
             });
@@ -117,7 +117,7 @@ fn restore_cached(shard: &mut ShardState, queues: &mut KeyQueues) {
     shard.census.doubt();
     let mut slotless = FxHashSet::default();
     for tag in Vec::from_iter(shard.cache.tags()) {
-        for bucket in shard.index.shape().buckets_of(tag) {
+        for bucket in shard.index.geometry().buckets_of(tag) {
             shard.index.install_bucket(bucket, &[]);
         }
         if shard.index.find(tag).is_some_and(|found| found.iter().all(|it| it.1.is_lost())) {

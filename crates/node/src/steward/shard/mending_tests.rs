@@ -49,13 +49,13 @@ impl Scene {
         let shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
         let mut slots = [Slot::UNUSED; 8];
         slots[0] = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
-        let tables = [(); 2].map(|()| ctx.map.layout(shard.id).encode(0, slots));
+        let tables = [(); 2].map(|()| ctx.map.checks(shard.id).encode(0, slots));
         Self { ctx, shard, slot: slots[0], tables, links: Default::default() }
     }
 
     fn slots(&self) -> [Option<Slot>; 2] {
-        let layout = self.ctx.map.layout(self.shard.id);
-        self.tables.each_ref().map(|table| layout.sound(0, table.first_chunk().unwrap()))
+        let checks = self.ctx.map.checks(self.shard.id);
+        self.tables.each_ref().map(|table| checks.slot(0, table.first_chunk().unwrap()))
     }
 
     /// What the steward and the servers can do next.

@@ -2,10 +2,8 @@
 
 pub mod bequests;
 pub mod custody;
-mod disputes;
 pub mod fetch;
 mod forecast;
-mod former;
 pub mod fresh;
 mod growth;
 pub mod index;
@@ -36,7 +34,6 @@ use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::custody::Custody;
-use self::former::Witnesses;
 use self::index::Index;
 use self::rebuild::Rebuild;
 use self::reconcile::Mends;
@@ -88,7 +85,6 @@ pub struct ShardState {
     custody: Custody,
     fill: Fill,
     pub cleaning: Cleaning,
-    witnesses: Witnesses,
     pub latest: Latest,
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
@@ -150,7 +146,7 @@ impl ShardState {
             released,
             needs_all_buckets: false,
             born: row.tables.born,
-            index: Index::new(row.tables.shape()),
+            index: Index::new(row.tables.geometry()),
             loading: Loading::default(),
             custody: Custody::default(),
             fill: Fill::default(),
@@ -161,7 +157,6 @@ impl ShardState {
             census: Census::default(),
             slack: Slack::default(),
             cleaning: Cleaning::default(),
-            witnesses: Witnesses::default(),
             latest: Latest::default(),
             unproven: FxHashMap::default(),
             mends: Mends::default(),

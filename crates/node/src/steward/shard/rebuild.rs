@@ -1,4 +1,4 @@
-//! Replaces a shard's tables, to grow, shrink or convert them or to get back to two replicas.
+//! Replaces a shard's tables, to grow or shrink them or to get back to two replicas.
 //!
 //! The steward builds an image of the new table in memory and writes it to a draft, page by page,
 //! while writes go on. It mirrors each write in the image, so at the freeze only the buckets that
@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{MapVersion, ShardId};
-use hotshard_format::layout::Shape;
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::Slot;
+use hotshard_format::table::{bucket_of, positions_in};
 use hotshard_format::time::Moment;
-use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
 use hotshard_map::{MemberState, Proposal, Space, Tables};
 use hotshard_wire::verb::Verb;
 
@@ -48,8 +48,6 @@ const SLICE: (Duration, u64) = (Duration::from_micros(250), 4);
 
 #[derive(Default)]
 pub struct Rebuild {
-    /// It only converts the tables. It may wait long for room, and must not keep other rebuilds waiting.
-    only_converts: bool,
     asking: Every,
     has_asked: bool,
     image: Option<Image>,
@@ -78,7 +76,7 @@ impl Image {
     fn set(&mut self, position: u32, slot: Slot) {
         self.index.set(position, slot);
         if self.index.page_of(position) < self.sent {
-            self.dirty.insert(self.index.shape().bucket_of(position));
+            self.dirty.insert(bucket_of(position));
         }
     }
 
@@ -92,15 +90,15 @@ impl Image {
     /// Inserts the slots of one page of the old table.
     fn copy(&mut self, old: &Index, page: u32) {
         if self.keeps_places {
-            let first = old.shape().positions(old.page_range(page)).start;
+            let first = positions_in(old.page_range(page)).start;
             let slots = (first..).zip(old.page_range(page).flat_map(|bucket| old.slots(bucket)));
             return slots.for_each(|(position, slot)| self.set(position, slot));
         }
         let slots: Vec<Slot> = old.used_slots(page).collect();
-        let shape = self.index.shape();
+        let geometry = self.index.geometry();
         for stride in slots.chunks(STRIDE) {
-            let buckets = stride.iter().filter_map(|slot| shape.buckets_of(slot.tag()).next());
-            let places = buckets.map(|at| (&self.index, shape.positions(at..at + 1)));
+            let buckets = stride.iter().filter_map(|slot| geometry.buckets_of(slot.tag()).next());
+            let places = buckets.map(|at| (&self.index, positions_in(at..at + 1)));
             prefetch_slots(&ArrayVec::<_, STRIDE>::from_iter(places));
             stride.iter().for_each(|&slot| self.insert(slot));
         }
@@ -115,9 +113,9 @@ impl Image {
     ) -> Option<u64> {
         self.draft.replicas.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
         let start = u64::from(buckets.start) * BUCKET_BYTES;
-        let first = self.index.shape().positions(buckets.clone()).start;
+        let first = positions_in(buckets.clone()).start;
         let slots = buckets.flat_map(|bucket| self.index.slots(bucket));
-        let bytes = self.draft.layout(ctx.map.settings.seed, shard).encode(first, slots);
+        let bytes = self.draft.checks(ctx.map.settings.seed, shard).encode(first, slots);
         for replica in &self.draft.replicas {
             let write = Verb::Write { offset: replica.offset + start, bytes: &bytes };
             let purpose = Purpose::Draft { shard, born: self.draft.born };
@@ -211,10 +209,7 @@ fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
 /// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
 /// move while it is rebuilt, so on a node that is leaving, all are urgent.
 fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64> {
-    let can_wait = stays(ctx)
-        && !shard.fill.full
-        && !lacks_a_replica(ctx, shard)
-        && !shard.index.shape().is_former;
+    let can_wait = stays(ctx) && !shard.fill.full && !lacks_a_replica(ctx, shard);
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
@@ -230,35 +225,13 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
-fn converted_size(ctx: &Context, shard: &ShardState) -> Option<u32> {
-    let keys = shard.index.keys().or(shard.index.tally.of_table()).unwrap_or(0);
-    let first = ctx.map.settings.first_buckets;
-    size::converted(shard.index.buckets(), keys, first, shard.fill.too_small)
-}
-
-/// The size to convert the shard's tables to, if they are of a former pool format and the pool has room.
-/// Larger tables must not take what a crowded pool keeps for its writes.
-fn conversion(ctx: &Context, shard: &ShardState) -> Option<u32> {
-    let (Shape { buckets, is_former }, settings) = (shard.index.shape(), &ctx.map.settings);
-    let size = is_former.then(|| converted_size(ctx, shard))??;
-    let has_room = match ctx.map.globals.space {
-        Space::Ample => true,
-        Space::Crowded | Space::Full => size <= buckets,
-        Space::Tight => false,
-    };
-    let is_offered = settings.pool_format == POOL_FORMAT && has_room && stays(ctx);
-    (shard.fill.crowded || is_offered).then_some(size)
-}
-
 /// The size to ask for, once the shard's `keys` are counted.
 fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> u32 {
-    let Shape { buckets, is_former } = shard.index.shape();
+    let buckets = shard.index.buckets();
     let is_tight = shard.fill.crowded || keys > buckets * size::MOST_KEYS_FOR_BUCKET;
     let size = if shard.index.has_lost_slots() {
         None
-    } else if let Some(size) = conversion(ctx, shard) {
-        Some(size)
-    } else if is_tight && !is_former {
+    } else if is_tight {
         Some(size::larger(buckets))
     } else if lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room() {
         // The log of a stale table cannot be cleaned until the shard has two replicas again.
@@ -272,17 +245,13 @@ fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> u32 {
     })
 }
 
-/// Whether the shard's tables are too small, far too large, of a former format or short of a replica, and new ones can be had.
+/// Whether the shard's tables are too small, far too large or short of a replica, and new ones can be had.
 fn is_due(ctx: &Context, shard: &ShardState) -> bool {
     let row = ctx.shard(shard.id);
     let readable = shard.index.keys().is_some()
         || shard.loading.forfeit
-        || row.tables.suffice()
-            && row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
-    let grows = match shard.index.shape().is_former {
-        true => conversion(ctx, shard).is_some(),
-        false => shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS,
-    };
+        || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
+    let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
     // A full pool may never grant the draft, and a shard cannot move while it waits for one.
     let space = ctx.map.globals.space;
     let shrinks = shard.fill.sparse.wanted.is_some()
@@ -313,8 +282,6 @@ fn yields(ctx: &Context, shard: &mut ShardState, queues: &mut KeyQueues) -> bool
 pub struct Rebuilder {
     /// The shards that have a rebuild, oldest first.
     rebuilding: Vec<ShardId>,
-    /// How many of those only convert.
-    converting: usize,
     /// An urgent rebuild cannot begin until others end.
     urgent_waits: bool,
     /// This review has found a table that must grow.
@@ -329,9 +296,6 @@ pub struct Rebuilder {
     leap: Option<Leap>,
     /// For the rebuilds that can wait, which must not hold up loads and urgent ones.
     gentle: Pace,
-    /// A shard that can never be converted, and when the leader is next told.
-    unconvertible: Option<ShardId>,
-    complaint: crate::pace::Every,
 }
 
 impl Rebuilder {
@@ -349,7 +313,7 @@ impl Rebuilder {
 
     /// The same, if the shard's tables only need to grow.
     fn leap(&self, ctx: &Context, shard: &ShardState) -> Option<Leap> {
-        let grows = shard.fill.crowded && !shard.index.shape().is_former;
+        let grows = shard.fill.crowded;
         self.leap.filter(|_| grows && !lacks_a_replica(ctx, shard))
     }
 
@@ -364,10 +328,7 @@ impl Rebuilder {
             shard.fill.sparse.put_off();
         }
         let tables = &ctx.shard(shard.id).tables;
-        if shard.index.shape().is_former && converted_size(ctx, shard).is_none() {
-            self.unconvertible = Some(shard.id);
-        }
-        if !tables.suffice() && shard.index.keys().is_none() && !shard.loading.forfeit {
+        if tables.replicas.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
             shard.rebuild = None;
         }
@@ -382,24 +343,14 @@ impl Rebuilder {
         if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
             let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
             let fits = planned + need <= ctx.config.memory_budget;
-            let only_converts =
-                tables.is_former() && !shard.fill.crowded && !lacks_a_replica(ctx, shard);
-            let (others, most) = match only_converts {
-                true => (self.converting, URGENT_AT_ONCE),
-                false => {
-                    let next = size::larger(tables.buckets);
-                    let size =
-                        self.leap(ctx, shard).map_or(next, |it| it.size(tables.buckets, next));
-                    let bytes = tables.bytes() * u64::from(size / next);
-                    (self.rebuilding.len() - self.converting, most_at_once(bytes, urgent))
-                }
-            };
-            if others == 0 || others < most && fits {
-                shard.rebuild = Some(Box::new(Rebuild { only_converts, ..Rebuild::default() }));
+            let next = size::larger(tables.buckets);
+            let size = self.leap(ctx, shard).map_or(next, |it| it.size(tables.buckets, next));
+            let most = most_at_once(tables.bytes() * u64::from(size / next), urgent);
+            if self.rebuilding.is_empty() || self.rebuilding.len() < most && fits {
+                shard.rebuild = Some(Box::default());
                 self.rebuilding.push(shard.id);
-                self.converting += usize::from(only_converts);
             } else {
-                self.urgent_waits |= urgent && !only_converts;
+                self.urgent_waits |= urgent;
             }
         }
         if shard.rebuild.is_some() { need } else { 0 }
@@ -421,14 +372,7 @@ impl Rebuilder {
         bulk: &mut Pace,
         (reshaper, queues): (&mut Reshaper, &mut KeyQueues),
     ) {
-        if let Some(shard) = self.unconvertible.take()
-            && self.complaint.due(ctx.now, Duration::from_secs(1))
-        {
-            ctx.proposals.push(Proposal::Unconvertible(shard));
-        }
         self.rebuilding.retain(|&id| shards.get(id).is_some_and(|shard| shard.rebuild.is_some()));
-        let rebuilds = self.rebuilding.iter().filter_map(|&id| shards.get(id)?.rebuild.as_ref());
-        self.converting = rebuilds.filter(|rebuild| rebuild.only_converts).count();
         for at in 0..self.rebuilding.len() {
             let shard = shards.get_mut(self.rebuilding[at]).expect("it was there a moment ago");
             if self.rebuild(ctx, shard, bulk) == Some(true) && !yields(ctx, shard, queues) {
@@ -469,9 +413,9 @@ impl Rebuilder {
             return None;
         };
         let image = rebuild.image.get_or_insert_with(|| {
-            let (index, dirty) = (Index::new(draft.shape()), BTreeSet::new());
+            let (index, dirty) = (Index::new(draft.geometry()), BTreeSet::new());
             let (made, copied, sent, in_flight) = Default::default();
-            let keeps_places = draft.shape() == shard.index.shape();
+            let keeps_places = draft.geometry() == shard.index.geometry();
             let overflowed = !keeps_places && shard.index.has_lost_slots();
             assert!(
                 keeps_places || Cursor::tells_apart(shard.index.buckets(), draft.buckets),

@@ -10,9 +10,8 @@
 use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::ShardId;
-use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
-use hotshard_format::table::Cell;
+use hotshard_format::table::{CELL_BYTES, Cell, Checks, bucket_of, cells_in, positions_in};
 use hotshard_map::{Extent, Place};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
@@ -70,7 +69,7 @@ impl Mends {
 pub struct Reconciling<'a> {
     ctx: &'a mut Context,
     shard: &'a mut ShardState,
-    layout: Layout,
+    checks: Checks,
     /// It also rewrites cells that are only unwritten.
     renews: bool,
     /// What [`Mends::before_read`] said when the first table was read.
@@ -92,10 +91,10 @@ impl<'a> Reconciling<'a> {
         numbers: impl Iterator<Item = u32>,
         opinions: &[(Extent, &[u8])],
     ) -> Option<(Vec<Slot>, u32)> {
-        let (layout, is_written) = (ctx.map.layout(shard.id), ctx.map.is_written(shard.id));
+        let (checks, is_written) = (ctx.map.checks(shard.id), ctx.map.is_written(shard.id));
         let (mended, flaws, damaged) = Default::default();
         let mut it =
-            Self { ctx, shard, layout, renews, behind, mended, is_written, flaws, damaged };
+            Self { ctx, shard, checks, renews, behind, mended, is_written, flaws, damaged };
         let mut slots = Vec::new();
         for (at, bucket) in numbers.enumerate() {
             let parts = opinions.iter().map(|&(table, all)| (table, &all[at * BUCKET..][..BUCKET]));
@@ -107,22 +106,20 @@ impl<'a> Reconciling<'a> {
     }
 
     fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])], slots: &mut Vec<Option<Slot>>) {
-        let (layout, shape) = (self.layout, self.layout.shape());
-        let mut tables = ArrayVec::<_, 2>::from_iter(opinions.iter().map(|it| layout.cells(it.1)));
+        let checks = self.checks;
+        let mut tables = ArrayVec::<_, 2>::from_iter(opinions.iter().map(|it| cells_in(it.1)));
         // For each table, the cells that are flawed, and those of them that are to be rewritten.
         let (mut marked, mut good) = ([(0u32, 0u32); 2], [0; BUCKET]);
-        for (at, position) in shape.positions(bucket..bucket + 1).enumerate() {
+        for (at, position) in positions_in(bucket..bucket + 1).enumerate() {
             let cells = ArrayVec::<_, 2>::from_iter(tables.iter_mut().filter_map(Iterator::next));
-            let was_disputed = self.shard.witnesses.disputes.open.contains_key(&position);
             slots.push(self.slot(position, &cells));
             let Some(slot) = slots[slots.len() - 1].filter(|slot| !slot.is_awaited()) else {
                 continue;
             };
-            let right = layout.cell(position, slot);
-            good[at * shape.cell_bytes()..][..shape.cell_bytes()]
-                .copy_from_slice(layout.bytes(&right));
+            let right = checks.cell(position, slot);
+            good[at * CELL_BYTES..][..CELL_BYTES].copy_from_slice(&right);
             for (cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if *cell != right && (was_disputed || self.is_flawed(position, slot, cell)) {
+                if *cell != right && self.is_flawed(position, cell) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
@@ -139,35 +136,29 @@ impl<'a> Reconciling<'a> {
             self.shard.index.note_loss(position, slot);
             return Some(slot);
         }
-        let slot = match self.layout.checks {
-            Some(_) => self.judge(position, cells)?,
-            None => {
-                let ShardState { id, witnesses, renewal, .. } = self.shard;
-                witnesses.judge(self.ctx, (*id, position), cells, renewal.forfeits)?
-            }
-        };
+        let slot = self.judge(position, cells)?;
         self.shard.index.settle(position, slot);
         Some(slot)
     }
 
     /// The slot, or nothing if that cannot be told yet.
     fn judge(&mut self, position: u32, cells: &[Cell]) -> Option<Slot> {
-        let latest = |read: fn(Layout, u32, &Cell) -> Option<Slot>| {
+        let latest = |read: fn(Checks, u32, &Cell) -> Option<Slot>| {
             cells
                 .iter()
-                .filter_map(|cell| read(self.layout, position, cell))
+                .filter_map(|cell| read(self.checks, position, cell))
                 .max_by_key(|it| it.version())
         };
         // A shard takes no write until its tables are written.
         let unwritten = (!self.is_written).then_some(Slot::UNUSED);
-        if let Some(slot) = latest(Layout::sound).or(unwritten).or_else(|| latest(Layout::legible))
+        if let Some(slot) = latest(Checks::slot).or(unwritten).or_else(|| latest(Checks::corrected))
         {
             return Some(slot);
         }
-        let (shape, index) = (self.layout.shape(), &self.shard.index);
+        let index = &self.shard.index;
         let (lost, tables) =
-            (shape.lost_at(position), self.ctx.shard(self.shard.id).tables.clone());
-        let bucket = shape.bucket_of(position);
+            (index.geometry().lost_at(position), self.ctx.shard(self.shard.id).tables.clone());
+        let bucket = bucket_of(position);
         if cells.len() == tables.all_replicas().count() {
             let is_final = self.shard.mends.were_seen(bucket, self.behind);
             return is_final.then(|| lost.with_version(version_of_lost(self.ctx, self.shard.id)));
@@ -178,15 +169,12 @@ impl<'a> Reconciling<'a> {
     }
 
     fn is_here(&self, position: u32) -> bool {
-        self.shard.index.has_bucket(self.layout.shape().bucket_of(position))
+        self.shard.index.has_bucket(bucket_of(position))
     }
 
-    /// Beside a bucket in memory, a sound cell that differs is a write-back on its way. A former table's
-    /// cell may say the same in other bytes.
-    fn is_flawed(&self, position: u32, slot: Slot, cell: &Cell) -> bool {
-        let is_bare =
-            self.layout.checks.is_none() && self.layout.legible(position, cell) == Some(slot);
-        !(is_bare || self.is_here(position) && self.layout.sound(position, cell).is_some())
+    /// Beside a bucket in memory, a sound cell that differs is a write-back on its way.
+    fn is_flawed(&self, position: u32, cell: &Cell) -> bool {
+        !(self.is_here(position) && self.checks.slot(position, cell).is_some())
     }
 
     /// Whether a flawed cell is to be replaced by `slot` now. It counts those that are damaged.
@@ -208,13 +196,12 @@ impl<'a> Reconciling<'a> {
     /// A swap cannot replace a newer slot. The table is in the map, so the barrier keeps its memory
     /// from other use until the swap has run.
     fn rewrite(&mut self, bucket: u32, (table, old): (Extent, &[u8]), mut cells: u32, good: &[u8]) {
-        let size = self.layout.shape().cell_bytes();
         self.mended.extend((cells != 0).then_some(bucket));
         while cells != 0 {
             let first = cells.trailing_zeros();
             let end = first + (cells >> first).trailing_ones();
             cells &= !0 << end;
-            let run = first as usize * size..end as usize * size;
+            let run = first as usize * CELL_BYTES..end as usize * CELL_BYTES;
             let offset = table.offset + u64::from(bucket) * BUCKET_BYTES + run.start as u64;
             let swap = Verb::Swap { offset, expected: &old[run.clone()], new: &good[run] };
             let _ = self.ctx.pool.send(table.server, &[swap], Purpose::Nothing);
@@ -234,7 +221,7 @@ mod tests {
         let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
         shard.index.install_page(0, &[]);
         shard.index.settle(3, Slot::LOST);
-        let bytes = ctx.map.layout(shard.id).encode(0, [Slot::UNUSED; 8]);
+        let bytes = ctx.map.checks(shard.id).encode(0, [Slot::UNUSED; 8]);
         Reconciling::run(&mut ctx, &mut shard, (true, None), 0..1, &[(table, &bytes)]).unwrap();
         assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));
     }

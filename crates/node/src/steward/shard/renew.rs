@@ -2,7 +2,6 @@
 //!
 //! A new cluster's get their [unused slots](super::fresh).
 //! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
-//! [Disputed](super::disputes) ones that the logs do not settle are reported too, but then kept.
 
 use std::time::Duration;
 
@@ -46,7 +45,6 @@ pub struct Renewal {
     /// No value of those keys is cached or copied any more.
     pub may_delete: bool,
     proposing: Every,
-    blaming: Every,
     asking: Every,
 }
 
@@ -65,8 +63,6 @@ pub struct Renewer {
     pace: Pace,
     /// The shards whose marks can go, with whether they have no lost slot.
     renewed: Vec<(ShardId, Epoch, bool)>,
-    /// The shard for whose disputed slots the logs are being read.
-    searching: Option<ShardId>,
 }
 
 impl Renewer {
@@ -76,10 +72,9 @@ impl Renewer {
 
     pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
         let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_for_good());
-        self.searching = self.searching.or(shard.witnesses.disputes.need_a_search().then_some(id));
         if !ctx.map.is_marked(Mark::LostSlots(id)) {
             (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
-            if has_lost || shard.witnesses.need_an_operator() {
+            if has_lost {
                 if shard.renewal.proposing.proposal_due(ctx.now) {
                     ctx.proposals.push(Proposal::LostSlots { shard: id, epoch });
                 }
@@ -112,17 +107,11 @@ impl Renewer {
     /// Has the awaited slots judged again and again, until a table is back or given up.
     fn review_awaited(&mut self, ctx: &mut Context, shard: &mut ShardState) {
         (shard.renewal.page, shard.renewal.is_wanted, shard.renewal.may_delete) = (0, true, false);
-        if let Some(server) = shard.witnesses.unblamed(ctx, shard.id)
-            && (!shard.renewal.forfeits && shard.renewal.blaming.proposal_due(ctx.now))
-        {
-            ctx.proposals.push(Proposal::Blame { shard: shard.id, epoch: shard.epoch, server });
-        }
         let tables = ctx.shard(shard.id).tables.clone();
         ctx.need_servers(Place::Tables(shard.id), tables.all_replicas());
         if tables.are_lost() {
-            shard.witnesses = Default::default();
             for position in Vec::from_iter(shard.index.awaited()) {
-                let lost = tables.shape().lost_at(position);
+                let lost = tables.geometry().lost_at(position);
                 shard.index.settle(position, lost.with_version(version_of_lost(ctx, shard.id)));
             }
         } else if !shard.renewal.is_reading && shard.renewal.asking.due(ctx.now, ASK_AGAIN) {
@@ -134,9 +123,6 @@ impl Renewer {
         if !self.renewed.is_empty() {
             ctx.proposals.push(Proposal::Renewed { shards: std::mem::take(&mut self.renewed) });
         }
-        self.searching.take_if(|&mut id| {
-            !shards.get_mut(id).is_some_and(|shard| shard.witnesses.disputes.search(ctx, id))
-        });
         while self.queue.last().is_some_and(|&id| self.has_room_for(ctx, id)) {
             if self.pace.free_at() > ctx.now {
                 return ctx.wake_at(self.pace.free_at());
@@ -209,7 +195,7 @@ fn begin_page(ctx: &mut Context, shard: &ShardState) -> bool {
         return shard.fetch_page(ctx, shard.index.page_of(position), Waiter::Renewal).is_ok();
     }
     match ctx.map.is_marked(Mark::Unwritten(shard.id)) && page >= spoiled_before {
-        true => FreshRun::new(shard, ctx.map.layout(shard.id), page).send(ctx).is_none(),
+        true => FreshRun::new(shard, ctx.map.checks(shard.id), page).send(ctx).is_none(),
         false => shard.fetch_page(ctx, page, Waiter::Renewal).is_ok(),
     }
 }
@@ -234,7 +220,7 @@ fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues
     if shard.renewal.may_delete {
         let buckets = shard.index.buckets();
         for position in Vec::from_iter(shard.index.lost_in(0..buckets)) {
-            queues.ask_upkeep(shard, shard.index.shape().lost_at(position).tag());
+            queues.ask_upkeep(shard, shard.index.geometry().lost_at(position).tag());
         }
     }
 }

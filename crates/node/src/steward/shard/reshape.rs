@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use hotshard_format::former;
 use hotshard_format::ids::{BatchNumber, Epoch, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
@@ -91,9 +90,7 @@ impl Reshaper {
                 let (epoch, placement) = (shard.epoch, goal.placement);
                 let bequeaths = placement.steward != ctx.me && shard.index.keys().is_some();
                 let sees_table = bequeaths.then(|| sees_table(ctx, id));
-                let converts = adopt.is_some() && shard.index.shape().is_former;
-                let start =
-                    log.last_version().max(if converts { former::ABOVE_VERSIONS } else { 0 });
+                let start = log.last_version();
                 ctx.proposals.push(Proposal::EndEpoch {
                     shard: id,
                     epoch,
@@ -164,7 +161,7 @@ fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
     shard.epoch = row.epoch;
     let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
     if shard.born != row.tables.born {
-        let index = image.unwrap_or_else(|| Index::new(row.tables.shape()));
+        let index = image.unwrap_or_else(|| Index::new(row.tables.geometry()));
         retired.add(std::mem::replace(&mut shard.index, index));
         (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
         shard.loading.slotless = None;
@@ -172,7 +169,7 @@ fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
             Default::default();
         shard.renewal.begin_again();
         shard.custody.tables_replaced();
-        (shard.latest, shard.witnesses) = Default::default();
+        shard.latest = Default::default();
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hotshard_format::slot::Slot;
 
 pub const RUN_SLOTS: u32 = 8 * GROUPS as u32;
-/// Positions are kept in groups of eight. A bucket is one group, or two in a former pool format.
+/// Positions are kept in groups of eight, which is one bucket.
 const GROUPS: usize = 16;
 /// A list grows by this many entries, and is cut when twice as many are to spare.
 const STEP: usize = 4;

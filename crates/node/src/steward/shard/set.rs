@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::ShardId;
+use hotshard_format::table::positions_in;
 use hotshard_wire::prefetch::{prefetch, prefetch_each, prefetch_span, prefetch_whole};
 
 use super::index::prefetch_slots;
@@ -33,9 +34,9 @@ impl<'a> Ahead<'a> {
     fn prefetch_buckets(&self, needs_all: impl Fn(&ShardState) -> bool) {
         let mut places = ArrayVec::<_, { 3 * STRIDE }>::new();
         for &(shard, tag) in &self.0 {
-            let (index, shape) = (&shard.index, shard.index.shape());
-            let (home, others) = shape.choices(tag);
-            let mut add = |at: u32| places.push((index, shape.positions(at..at + 1)));
+            let (index, geometry) = (&shard.index, shard.index.geometry());
+            let (home, others) = geometry.choices(tag);
+            let mut add = |at: u32| places.push((index, positions_in(at..at + 1)));
             home.into_iter().for_each(&mut add);
             if home.is_none() || needs_all(shard) {
                 others.into_iter().for_each(add);

@@ -30,18 +30,6 @@ pub fn larger(buckets: u32) -> u32 {
     Cursor::grown(buckets, wanted)
 }
 
-/// The size for a table of this pool format in place of a former one. It takes no room for keys that are only
-/// expected, since the pool was sized for smaller tables. There is none if even the largest would be too small.
-///
-/// A size can prove `too_small` for few keys, as those that outlive damage to a run of buckets lie close together.
-pub fn converted(buckets: u32, keys: u32, first: u32, too_small: u32) -> Option<u32> {
-    let half_more = |size: u32| size + size.div_ceil(2);
-    let wanted = keys.div_ceil(KEYS_PER_BUCKET).max(half_more(too_small));
-    let grown = Cursor::grown(buckets, wanted.max(half_more(buckets)).min(Cursor::BUCKETS));
-    let size = shrunk(buckets, wanted, first, (2, 1)).map_or(grown, |size| size.min(grown));
-    (Cursor::tells_apart(buckets, size) && keys <= size * MOST_KEYS_FOR_BUCKET).then_some(size)
-}
-
 /// The next size of a table whose cluster began with `first`, if it needs only `wanted` and that `gain`s enough.
 fn shrunk(buckets: u32, wanted: u32, first: u32, gain: (u32, u32)) -> Option<u32> {
     let grown = std::iter::successors(Some(first), |&size| (size < buckets).then(|| larger(size)));
@@ -102,29 +90,6 @@ mod tests {
             let cycles = std::iter::successors(Some(first), |&it| smaller(regrown(it)?, 0, first));
             assert_eq!(cycles.take(40).count(), 16, "{first}");
         }
-    }
-
-    #[test]
-    fn a_converted_table_fits_its_keys_and_restarts_scans() {
-        for (buckets, keys, sizes) in [
-            (16, 0, 24..25),
-            (1000, 12_000, 3000..3016),
-            (1000, 4000, 1000..1016),
-            (1000, 0, 64..80),
-        ] {
-            let size = converted(buckets, keys, buckets, 0).unwrap();
-            assert!(sizes.contains(&size) && Cursor(0).at(1, buckets).bucket(size) == 0, "{size}");
-        }
-        assert_eq!(converted(3 << 20, 30 << 20, 16, 0), None);
-        for too_small in [79, 526, 800, 5000] {
-            assert!(converted(526, 300, 526, too_small) > Some(too_small));
-        }
-    }
-
-    /// A scan's cursor has no room for a larger table's buckets, so `hotshard upgrade` advises a dump.
-    #[test]
-    fn a_table_of_over_20_million_keys_cannot_be_converted() {
-        assert_eq!(converted(2 << 20, 22_000_000, 16, 0), None);
     }
 
     proptest! {

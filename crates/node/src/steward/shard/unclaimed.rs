@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use hotshard_format::batch::{Entry, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Epoch, SegmentId, ShardId};
-use hotshard_format::layout::Shape;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
+use hotshard_format::table::{Geometry, positions_in};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::{Index, PAGE_BUCKETS};
@@ -58,7 +58,7 @@ impl Latest {
 }
 
 /// A chunk of ids may have the same bytes for its key as a value.
-pub(super) fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
+fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
     (record.key.to_vec(), record.role == Role::Chunk)
 }
 
@@ -67,7 +67,7 @@ pub struct Unclaimed {
     positions: BTreeSet<u32>,
     /// Pages with more damage than the index takes in. All their slots count as awaited.
     pages: FxHashSet<u32>,
-    shape: Shape,
+    geometry: Geometry,
     /// The slots that the round's walk has found and that could sit beside those positions, until their keys are read.
     claimed: Vec<Slot>,
     reply: Option<Reply>,
@@ -87,7 +87,7 @@ impl Unclaimed {
         (!positions.is_empty()).then(|| Self {
             positions,
             pages: FxHashSet::default(),
-            shape: index.shape(),
+            geometry: index.geometry(),
             claimed: Vec::new(),
             reply: None,
             keys: FxHashSet::default(),
@@ -108,9 +108,9 @@ impl Unclaimed {
     fn is_near(&self, slot: Slot) -> bool {
         let has_one = |at: u32| {
             self.pages.contains(&(at / PAGE_BUCKETS))
-                || self.positions.range(self.shape.positions(at..at + 1)).next().is_some()
+                || self.positions.range(positions_in(at..at + 1)).next().is_some()
         };
-        !slot.is_empty() && !slot.is_lost() && self.shape.buckets_of(slot.tag()).any(has_one)
+        !slot.is_empty() && !slot.is_lost() && self.geometry.buckets_of(slot.tag()).any(has_one)
     }
 
     /// Takes note of a slot that the walk has found.

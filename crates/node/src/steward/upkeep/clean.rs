@@ -25,7 +25,6 @@ use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
 use crate::steward::upkeep::emptied::{Emptied, LetGo};
 use crate::steward::upkeep::moves::{Moves, Parts};
-use crate::steward::upkeep::refused::Refused;
 use crate::steward::upkeep::survey::Surveyor;
 
 /// The most pages that are being fetched, which is 4 MiB.
@@ -105,7 +104,6 @@ pub struct Cleaner {
     moves: Moves,
     surveyor: Surveyor,
     emptied: Emptied,
-    refused: Refused,
     /// It has taken a step since clean shards were last reported again.
     has_advanced: bool,
     unreported: BTreeSet<ShardId>,
@@ -135,7 +133,6 @@ impl Cleaner {
         if self.round != ctx.map.globals.round {
             self.begin(ctx, shards, &mut log.inventory);
         }
-        self.refused.poll(ctx, shards, log);
         let Some(round) = self.round else { return };
         // While puts wait for space, what they wait for is the cleaner.
         if ctx.map.globals.space.has_room()
@@ -234,9 +231,6 @@ impl Cleaner {
         self.queue.clear();
         self.unfinished = false;
         shards.for_each(|shard| {
-            if shard.is_refused(ctx) {
-                return;
-            }
             let begins_again = match shard.cleaning.stage {
                 _ if shard.cleaning.round != round => shard.is_miscounted(),
                 Stage::Unwalked | Stage::Relocating => shard.is_miscounted(),
@@ -468,12 +462,11 @@ fn has_surplus(shards: &Shards, inventory: &mut Inventory, is_exact: bool) -> bo
 /// Whether slots may come to the shard's index, or leave it, without being published. Each round then walks.
 fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
     let tables = &ctx.shard(shard.id).tables;
-    let lacks_tables = tables.are_lost() || tables.await_acceptance() || shard.awaits_bequest(ctx);
+    let lacks_tables = tables.are_lost() || shard.awaits_bequest(ctx);
     shard.census.has_begun()
         && (shard.is_miscounted()
             || shard.census.has_gaps
             || shard.index.has_lost_slots()
-            || tables.is_former()
             || lacks_tables && shard.index.keys().is_none())
 }
 

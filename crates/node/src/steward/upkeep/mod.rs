@@ -8,7 +8,6 @@ mod emptied;
 mod moves;
 pub mod passed;
 pub mod reap;
-mod refused;
 mod share;
 pub mod slack;
 mod survey;

@@ -234,10 +234,9 @@ impl Reaper {
     }
 
     fn visit(&mut self, shard: &ShardState, page: u32) {
-        // A slot proves its key unless the record has ids, but in a former table none does.
-        let seeks_ids = self.seeks_ids && !shard.index.shape().is_former;
+        // A slot proves its key unless the record has ids.
         let may_be_due = |slot: &Slot| {
-            slot.is_expiring() || seeks_ids && slot.proof().is_none() && !slot.is_lost()
+            slot.is_expiring() || self.seeks_ids && slot.proof().is_none() && !slot.is_lost()
         };
         let due = shard.index.used_slots(page).filter(may_be_due);
         self.found.extend(due.map(|slot| (slot.tag(), slot.size())));

@@ -20,8 +20,6 @@ pub struct Surveyor {
     present: Option<(Vec<(ShardId, u64)>, SegmentId)>,
     /// The [slack](super::slack) in each segment, which does not count as live.
     pub slack: FxHashMap<SegmentId, u32>,
-    /// See [`Survey::is_guess`].
-    pub guesses: bool,
     pace: Pace,
 }
 
@@ -38,8 +36,7 @@ impl Surveyor {
     /// Sends the next part if it is due, with what the inventory has beyond the round's earlier surveys.
     pub fn poll(&mut self, ctx: &mut Context, inventory: &mut Inventory, round: MapVersion) {
         if let Some((shards, from)) = self.present.take_if(|_| self.pace.free_at() <= ctx.now) {
-            let mut survey =
-                Survey { round, shards, live: Vec::new(), grown: 0, is_guess: self.guesses };
+            let mut survey = Survey { round, shards, live: Vec::new(), grown: 0 };
             let sums = inventory.live(from);
             self.told.resize(from.index() + sums.len(), 0);
             let ids = (from.0..).map(SegmentId);

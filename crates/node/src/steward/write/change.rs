@@ -53,10 +53,7 @@ impl Logger<'_> {
             None => (Slot::UNUSED, None),
         };
         claim_next(builder.buffer(), new.size() as usize);
-        let new = match shard.index.shape().is_former {
-            true => new.after(old),
-            false => new.with_version(lead + batch.0),
-        };
+        let new = new.with_version(lead + batch.0);
         let update = Update { shard: shard.id, epoch: shard.epoch, position, slot: new };
         builder.entry(&Entry::Update(update));
         let first = changes.replies.len();

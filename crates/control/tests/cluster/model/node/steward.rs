@@ -297,18 +297,11 @@ impl Walk {
                 *live.entry(id).or_insert(0) += world.records.bytes();
             }
         }
-        let is_guess = shards.iter().any(|id| map.hides_records(&map.shards[id.index()]));
-        if is_guess {
-            live = map.all_segments().map(|(id, _)| (id, map.settings.segment_bytes)).collect();
-            let all: u64 = live.values().copied().map(u64::from).sum();
-            sums.values_mut().for_each(|sum| *sum = all / map.shards.len() as u64);
-        }
         let survey = Survey {
             round,
             shards: sums.into_iter().collect(),
             live: live.into_iter().collect(),
             grown: 0,
-            is_guess,
         };
         let found = to_move.len();
         Self { round, left: 1.0, found, searched: 0, shards, to_move, survey: Some(survey) }
@@ -338,13 +331,10 @@ impl Walk {
     }
 }
 
-/// The next step in rebuilding a shard's tables, if they are short of a replica or of a former format.
+/// The next step in rebuilding a shard's tables, if they are short of a replica .
 fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
     let row = &map.shards[shard.index()];
     let (epoch, placement) = (row.epoch, row.placement);
-    let converts = row.tables.is_former()
-        && map.settings.pool_format == hotshard_format::POOL_FORMAT
-        && map.globals.space == Space::Ample;
     match &row.draft {
         Some(draft)
             if !draft
@@ -355,9 +345,15 @@ fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
         {
             None
         }
-        Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
-        None if map.refuses(&row.tables) => None,
-        None if converts => Some(Proposal::Draft { shard, epoch, buckets: 3 * row.tables.buckets }),
+        Some(draft) => Some(Proposal::EndEpoch {
+            shard,
+            epoch,
+            placement,
+            adopt: Some(draft.born),
+            sees_table: None,
+            start: 0,
+            fed: Default::default(),
+        }),
         None if map.is_whole(&row.tables.replicas) || map.stranded(shard).is_some() => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
     }

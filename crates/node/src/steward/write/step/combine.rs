@@ -86,7 +86,7 @@ impl WriteStep<'_> {
         let all = known.clone();
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         if own.is_none() && all.clone().any(|(_, slot, _)| slot.is_awaited()) {
-            return Err(Pause::TurnAway(self.ctx.why_awaited(self.shard.id)));
+            return Err(Pause::TurnAway(Unreadable::ForNow));
         }
         let (mut state, place) = match own {
             Some((position, slot, Some(mut record))) => {

@@ -8,7 +8,6 @@
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::write::Write;
-use hotshard_map::Rules;
 
 use super::{WriteStep, longest_entry};
 use crate::steward::write::apply::{State, Terms};
@@ -69,8 +68,6 @@ impl WriteStep<'_> {
         record.role == Role::Value
             && record.loss.is_none()
             && state.known.is_none()
-            && !self.shard.index.shape().is_former
-            && !self.ctx.map.before(Rules::V0_5)
             && Recent::of(self.ctx, record).as_bytes() == state.ids.as_bytes()
     }
 
