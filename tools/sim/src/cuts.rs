@@ -241,8 +241,7 @@ impl World {
         }
     }
 
-    /// The only good replica of a damaged record or log may be on a server that was given up, or nowhere. And a former
-    /// table that has lost its twin serves few keys until an operator accepts that.
+    /// The only good replica of a damaged record or log may be on a server that was given up, or nowhere.
     fn shards_lacking_records(&self) -> BTreeSet<ShardId> {
         let is_damaged = self.tally.counts.contains_key("logs damaged");
         let damaged = if is_damaged { self.shards_lacking_a_key() } else { Vec::new() };

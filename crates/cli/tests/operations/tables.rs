@@ -147,8 +147,7 @@ fn no_flipped_bit_in_either_table_changes_an_answer_or_stops_a_put() {
         assert_serves(&local, &content);
 
         // The steward has the buckets in memory now, so it is the swaps that meet these.
-        let pairs =
-            (0..).map(|nth| bits::<2>(&[nth * 2 % 255, nth * 2 % 255 + 1][..1 + nth / 128 % 2]));
+        let pairs = (0..).map(|nth| bits(&[nth * 2 % 255, nth * 2 % 255 + 1][..1 + nth / 128 % 2]));
         let flips = used.iter().copied().skip(128).zip(pairs);
         flip(&local, server, flips);
         content.values_mut().for_each(|value| value.push(b'+'));
@@ -285,7 +284,7 @@ fn a_slot_that_looks_newer_than_a_change_is_mended_unasked() {
     for (server, flipped) in
         [(0, &[110][..]), (1, &[110]), (0, &[85, 100, 110]), (1, &[85, 100, 110])]
     {
-        flip(&local, server, [(used[0], bits::<2>(flipped))]);
+        flip(&local, server, [(used[0], bits(flipped))]);
         let () = local.redis(0).set("budget", server).unwrap();
         table_at_rest(&local, 1);
     }
