@@ -80,7 +80,7 @@ fn both_ends_learn_why_secrets_do_not_match() {
 
 #[test]
 fn another_version_is_named() {
-    for (role, there, here) in [(Role::MemoryServer, 2, 1), (Role::Coordinator, 3, 5)] {
+    for (role, there, here) in [(Role::MemoryServer, 2, 1), (Role::Coordinator, 3, 6)] {
         let acceptor = Identity::anonymous(role);
         let ends = talk_to(acceptor, [SECRET; 2], |_, bytes| bytes[VERSION] = there as u8);
         assert_eq!(ends.map(|end| end.result), [Some(Err(Error::Version { there, here })); 2]);
@@ -89,7 +89,7 @@ fn another_version_is_named() {
 
 #[test]
 fn only_links_to_memory_servers_have_the_first_version() {
-    for (role, version) in [(Role::MemoryServer, 1), (Role::Node, 5), (Role::Coordinator, 5)] {
+    for (role, version) in [(Role::MemoryServer, 1), (Role::Node, 6), (Role::Coordinator, 6)] {
         for end in talk_to(Identity::anonymous(role), [SECRET; 2], |_, _| {}) {
             assert_eq!(end.sent[VERSION], version, "{role:?}");
             assert!(matches!(end.result, Some(Ok(_))), "{role:?}");

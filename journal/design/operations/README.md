@@ -12,3 +12,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [readiness](readiness.md) | 2027-01-08 | How `/ready` and `status --check` avoid being stale. |
 | [frozen-snapshots](frozen-snapshots.md) | 2027-01-08 | How the coordinators' state gains fields and rules, and how upgrades are tested. |
 | [default-addresses](default-addresses.md) | 2027-01-08 | Which address a process gives out, and what the units and alerts got wrong. |
+| [bridge](bridge.md) | 2027-01-10 | How a bridge release took old formats out of the running system. |

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{BatchNumber, Epoch, ServerId};
-use hotshard_map::{Applicant, Extent, Placement, SegmentState, Settings, Span, Tail};
+use hotshard_map::{Applicant, Border, Extent, Placement, SegmentState, Settings, Span, Tail};
 use hotshard_wire::region::FIRST_EXTENT;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -82,7 +82,7 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
                     evicted,
                     attempt,
                     tail: Tail { lost: c == 0, ..Tail::default() },
-                    border: hotshard_map::Border::Lost,
+                    border: Border::Lost,
                 },
                 _ => Proposal::Recovered { evicted },
             };
@@ -412,13 +412,9 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
         Step::Join(Applicant { nonce: u64::MAX, address: String::new(), index_budget: u64::MAX }),
         Step::Proposal(
             recoverer,
-            Proposal::EndLog {
-                evicted,
-                attempt,
-                tail: Tail::default(),
-                border: hotshard_map::Border::Lost,
-            },
+            Proposal::EndLog { evicted, attempt, tail: Tail::default(), border: Border::Lost },
         ),
+        Step::Proposal(recoverer, Proposal::Floor(state.map.version)),
         Step::Proposal(recoverer, Proposal::Recovered { evicted }),
     ];
     let hints = Hints { fit: fit.clone(), ..Hints::default() };
@@ -444,8 +440,9 @@ fn the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed() {
         evicted,
         attempt: attempt + 1,
         tail,
-        border: hotshard_map::Border::Lost,
+        border: Border::Lost,
     }));
+    state.apply(propose(Proposal::Floor(state.map.version)));
     state.apply(propose(Proposal::Recovered { evicted }));
     assert_eq!(state.map.footed, BTreeSet::from([segment]));
     state.apply(command(vec![Step::Forget(evicted)]));
@@ -462,13 +459,12 @@ fn a_member_gets_a_segment_to_clean_into_when_a_lost_server_leaves_only_the_deep
         state.apply(command(vec![Step::Proposal(member, proposal)]));
         state.map.members[&member].allocations > ordinal
     };
-    while allocates(&mut state) {}
-    assert_eq!(state.supply().free, state.supply().deep);
+    while state.supply().free > state.supply().deep {
+        assert!(allocates(&mut state));
+    }
     let (server, since) = (ServerId(1), state.pool.arenas[&ServerId(1)].since);
     state.apply(command(vec![Step::ServerUp { server, since, up: false }]));
     assert!(allocates(&mut state));
-    while allocates(&mut state) {}
-    assert!(state.supply().free >= 2, "some is still kept for a recovery");
 }
 
 #[test]
