@@ -106,9 +106,6 @@ impl Cleaner {
         let is_waiting = repair::is_waiting(view, servers);
         let must_empty = self.clearer.waits || self.balance.is_wanted() || !uncopied.is_empty();
         let mut marks = self.marks(supply, is_waiting || must_empty, view, servers);
-        self.unafforded.take_if(|(since, _)| view.awake - *since > STALE);
-        let for_tables = self.unafforded.map(|(_, needs)| (supply.reserve + needs + 1) as f64);
-        marks.low = marks.low.max(for_tables.unwrap_or(0.0));
         let lacks_room = is_waiting && marks.free < marks.low.max(marks.floor + 1.0);
         self.planned.spent &= lacks_room;
         // A segment that nobody can read may turn out to be dead.
@@ -123,10 +120,7 @@ impl Cleaner {
         let is_stopped = !view.state.victims.is_empty()
             && view.state.holdings().any(|(steward, _)| !reports.is_fresh(steward, view.awake));
         let needed = (repair || marks.free < marks.low) && !is_stopped;
-        if !(needed
-            && self.may_queue(supply, view)
-            && self.due(view, totals, repair || for_tables.is_some()))
-        {
+        if !(needed && self.may_queue(supply, view) && self.due(view, totals, repair)) {
             steps.extend(self.hasten(supply, view));
             return steps.extend(self.survey(false, view, totals));
         }
@@ -162,7 +156,7 @@ impl Cleaner {
         let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
         let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);
         marks.repair_budget = moved_for_puts + share;
-        if informed && (repair || for_tables.is_some()) {
+        if informed && repair {
             // While there is room to move them to, victims that must go get half of repair's share.
             let halves = must_empty && marks.free > marks.floor;
             let part = if halves { (share / 2.0).max(share.min(1.0)) } else { share };
@@ -198,7 +192,17 @@ impl Cleaner {
             ?backlog,
             "planned a batch"
         );
-        if std::env::var_os("DBG").is_some() { eprintln!("{:?} n={count} gain={gain:.1} live={:.1} inf={informed} short={} {marks:.1?} free={} {:?} {:?}", view.awake, selection.live, self.shortage.is_some(), supply.free, (backlog.frees, backlog.unmoved as u32), view.stock.found().map(|it| it.name)); }
+        if std::env::var_os("DBG").is_some() {
+            eprintln!(
+                "{:?} n={count} gain={gain:.1} live={:.1} inf={informed} short={} {marks:.1?} free={} {:?} {:?}",
+                view.awake,
+                selection.live,
+                self.shortage.is_some(),
+                supply.free,
+                (backlog.frees, backlog.unmoved as u32),
+                view.stock.found().map(|it| it.name)
+            );
+        }
         // Puts wait in a shortage, so what it takes is not held against them afterwards.
         self.meter.gain -= if is_careful { 0.0 } else { for_puts };
         self.meter.moves -= (selection.live - moved_for_puts).min(self.meter.moves.max(0.0));
@@ -213,7 +217,10 @@ impl Cleaner {
             at: view.awake,
             totals: *totals,
             sealed: view.state.tally.segments_sealed,
-            fruitless: informed && is_idle && count == 0 && survey >= Some(view.map.globals.cleaning.queued),
+            fruitless: informed
+                && is_idle
+                && count == 0
+                && survey >= Some(view.map.globals.cleaning.queued),
             spent: spent && lacks_room,
             gain: if is_idle && count == 0 {
                 0.0

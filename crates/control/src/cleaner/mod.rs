@@ -17,7 +17,7 @@ mod victims;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Counters, Mark, Proposal, Server, Space};
 use tracing::warn;
@@ -81,14 +81,6 @@ pub(crate) struct Cleaner {
     ids: Aged<u64>,
     /// The births of segments that could not be emptied because of damage, each with when that was.
     damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
-    /// The conversions that were let through and that the map may not show yet, with when, and the size of each.
-    afforded: BTreeMap<ShardId, (Awake, u64)>,
-    /// When a conversion was last left out for lack of free segments, and how many it needs above the reserve.
-    unafforded: Option<(Awake, u64)>,
-    /// When the last conversion was left out, if that was because it would crowd the pool.
-    unfit: Option<Awake>,
-    /// How many former tables have no draft in this version of the map.
-    unconverted: (MapVersion, u64),
     /// The count of twins begun, while repair waits for room. It is kept once that has taken too long.
     repair_waits: Option<Aged<u64>>,
 }
@@ -113,10 +105,6 @@ impl Cleaner {
             changes: Aged { value: 0, since: view.awake },
             ids: Aged { value: 0, since: view.awake },
             damaged: BTreeMap::new(),
-            afforded: BTreeMap::new(),
-            unafforded: None,
-            unfit: None,
-            unconverted: Default::default(),
             repair_waits: None,
         }
     }

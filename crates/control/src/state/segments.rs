@@ -1,7 +1,7 @@
 //! A segment's life: opened, sealed and retired.
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ServerId};
-use hotshard_map::{Change, Extent, Member, Rules, Segment, SegmentState, Space};
+use hotshard_map::{Change, Extent, Member, Segment, SegmentState, Space};
 
 use super::{Kind, State};
 use crate::pool::Content;
@@ -12,10 +12,7 @@ impl State {
         // The reserve is given out one segment at a time, so that no node can hoard it.
         let most = supply.free.saturating_sub(supply.reserve).max(1);
         let avoid = &avoid[..avoid.len().min(most as usize)];
-        // Older releases kept the deep reserve for recoveries, and then for their heirs' first segments.
-        let first = ordinal == 0 && self.map.recoveries.values().all(|row| row.done);
-        let room = !self.before_format(3) || supply.free > supply.deep || first;
-        if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
+        if !self.formed() || self.map.members[&from].allocations != ordinal {
             return;
         }
         let has_choice = self.pool.has_choice(&self.map, supply);
@@ -34,8 +31,7 @@ impl State {
         if self.formed() && self.map.globals.space.has_room() && supply.free <= supply.reserve {
             self.map.globals.space = Space::Tight;
         }
-        self.map.globals.scarce =
-            self.formed() && supply.free <= supply.last && !self.map.before(Rules::V0_5);
+        self.map.globals.scarce = self.formed() && supply.free <= supply.last;
     }
 
     /// Opens one segment for each list of servers to avoid, or none at all.
@@ -70,9 +66,8 @@ impl State {
         }
     }
 
-    /// An older release wrote no footers.
     pub(super) fn note_footed(&mut self, id: SegmentId) {
-        if !self.map.is_footed(id) && !self.before_format(3) {
+        if !self.map.is_footed(id) {
             self.change(Change::Footed(id));
         }
     }

@@ -106,10 +106,8 @@ impl State {
 
     /// Tells dumps, and whatever else spans this version, that keys may have vanished.
     pub(super) fn note_forfeit(&mut self) {
-        if !self.before_format(3) {
-            self.change(Change::LastForfeit(self.next_version()));
-            self.note_accepted_loss();
-        }
+        self.change(Change::LastForfeit(self.next_version()));
+        self.note_accepted_loss();
     }
 
     /// Whether stewards may be deleting what they cannot read.

@@ -2,12 +2,12 @@
 //! the state at some entry. The snapshot has its own file so that writing it delays no commit.
 
 mod disk;
+mod format;
 mod log;
 mod machine;
 mod snapshot;
 #[cfg(test)]
 mod tests;
-mod upgrade;
 
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -40,7 +40,6 @@ pub fn open(
     if file.newest().and_then(|snapshot| snapshot.meta.last_log_id) < contents.purged {
         return Err(damaged("the snapshot is older than the start of the log"));
     }
-    disk.upgrade()?;
     let log = Log::start(disk, contents, monitor.clone())?;
     let machine = Machine::load(file, log.clone(), desk, monitor.clone())?;
     Ok((log, machine))

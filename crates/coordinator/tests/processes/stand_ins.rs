@@ -29,6 +29,7 @@ const HOT_KEYS: usize = 32;
 pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
     let listener = TcpListener::bind(&world.lock().servers[nth].address).unwrap();
     let region = Mutex::new(Region::new(2 * FIRST_EXTENT).unwrap());
+    region.lock().set_clock(1);
     let answer = move |stream: TcpStream| -> io::Result<()> {
         let life = || {
             Some(&world.lock().servers[nth])

@@ -505,12 +505,11 @@ fn has_surplus(shards: &Shards, inventory: &mut Inventory, is_exact: bool) -> bo
 /// Whether slots may come to the shard's index, or leave it, without being published. Each pass then walks.
 fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
     let tables = &ctx.shard(shard.id).tables;
-    let lacks_tables = tables.are_lost() || tables.await_acceptance() || shard.awaits_bequest(ctx);
+    let lacks_tables = tables.are_lost() || shard.awaits_bequest(ctx);
     shard.census.has_begun()
         && (shard.is_miscounted()
             || shard.census.has_gaps
             || shard.index.has_lost_slots()
-            || tables.is_former()
             || lacks_tables && shard.index.keys().is_none())
 }
 
