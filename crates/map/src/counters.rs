@@ -67,7 +67,7 @@ counters! {
     relocated_bytes,
     /// Pages of the index that the cleaner walked
     pages_walked,
-    /// Keys, batches and segments that the cleaner checked for unreadable slots' records, without a round's repeats
+    /// Keys, batches and segments that the cleaner checked for unreadable slots' records, without a pass's repeats
     search_steps,
     /// About how many bytes of the log clients' writes took
     stored_bytes,

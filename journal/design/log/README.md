@@ -11,3 +11,4 @@ These decisions are about the log of records, and its cleaning. The [bugs](../..
 | [cleaning-trickle](cleaning-trickle.md) | 2027-01-08 | How cleaning and its maps stopped making the tail with 32 stewards. |
 | [cleaning-late-stewards](cleaning-late-stewards.md) | 2027-01-08 | Why rounds outlasted the free room, and how one ends without a slow steward. |
 | [cleaning-round-ends](cleaning-round-ends.md) | 2027-01-09 | Why a small and distant pool refused puts, and the floor of relocations for a put. |
+| [victim-queue](victim-queue.md) | 2027-01-10 | How a queue of victims replaced rounds, and why it has debts and no marks. |

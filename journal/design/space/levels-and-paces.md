@@ -2,7 +2,7 @@
 
 Date: 2027-01-08
 
-[Space](../../../docs/internals/space.md) gives the design. This entry has its levels, paces and exceptions, as they stand in 0.4.0.
+[Space](../../../docs/internals/space.md) gives the design. This entry has its levels, paces and exceptions, as they stand in 0.4.0. [A queue](../log/victim-queue.md) has since replaced the rounds.
 It uses the [code's names](../../../docs/glossary.md#names-in-the-code).
 
 ## Cleaning rounds
@@ -102,7 +102,7 @@ Ids may take half of the budget at most, and only what the index leaves. The met
 
 The map shows the *headroom*, which is the number of free segments above the reserve. Each steward paces its part of a round to end when half of the
 headroom that the round began with is used, or up to two thirds if the victims are dense, and speeds up if it falls behind. Cleaning so follows the rate of writes, and under load each
-round begins as the last one ends (`map/src/pacer.rs`, `steward/upkeep/effort.rs`).
+round begins as the last one ends (`steward/upkeep/effort.rs`).
 
 | Pace of one steward | Records of 400 bytes a second | MiB a second of large records |
 |---|---|---|

@@ -49,7 +49,7 @@ fn cleaning_refuses_no_update_on_links_with_room() {
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 
-/// A round that begins with a burst keeps a write from the log for too long in about one seed in eighty.
+/// A pass that begins with a burst keeps a write from the log for too long in about one seed in eighty.
 #[test]
 fn cleaning_refuses_no_update_in_many_runs() {
     let tally = assert_passes(24, |seed| steady_updates(80 + seed));
@@ -57,7 +57,7 @@ fn cleaning_refuses_no_update_in_many_runs() {
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 
-/// Each second, clients overwrite a fiftieth of a small pool that is 60% live and 16 ms away. A round that
+/// Each second, clients overwrite a fiftieth of a small pool that is 60% live and 16 ms away. A pass that
 /// used all its time for relocations would stop puts as it ends, in over 600 maps.
 #[test]
 fn cleaning_keeps_up_in_a_small_and_distant_pool() {

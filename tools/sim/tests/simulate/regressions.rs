@@ -23,7 +23,7 @@ fn an_index_that_outlives_its_tables_never_calls_a_lost_key_absent() {
     assert_reaches(&["segments freed past lost tables", "DATALOSS"], 15, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.load.keys, plan.load.most_value_bytes, plan.load.rate) = (300, 4, 1000);
-        // At this pace a cleaning round ends before the tables are written anew.
+        // At this pace victims are freed before the tables are written anew.
         plan.setup.tuning.bulk_bytes_per_second = Some(10 << 10);
         plan
     });
