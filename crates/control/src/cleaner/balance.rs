@@ -73,6 +73,9 @@ impl Balance {
         for (id, row) in map.all_segments().filter(|(_, row)| row.born <= findings.name) {
             let live = f64::from(findings.seen(id)) / block;
             let movable = if row.state == SegmentState::Sealed { live } else { 0.0 };
+            // The next records go to the open segments, wherever later ones are put.
+            let live =
+                if matches!(row.state, SegmentState::Open(_)) { live.max(0.5) } else { live };
             sealed += movable;
             for replica in &row.replicas {
                 let (all, own_sealed) = held.entry(replica.server).or_default();

@@ -192,17 +192,6 @@ impl Cleaner {
             ?backlog,
             "planned a batch"
         );
-        if std::env::var_os("DBG").is_some() {
-            eprintln!(
-                "{:?} n={count} gain={gain:.1} live={:.1} inf={informed} short={} {marks:.1?} free={} {:?} {:?}",
-                view.awake,
-                selection.live,
-                self.shortage.is_some(),
-                supply.free,
-                (backlog.frees, backlog.unmoved as u32),
-                view.stock.found().map(|it| it.name)
-            );
-        }
         // Puts wait in a shortage, so what it takes is not held against them afterwards.
         self.meter.gain -= if is_careful { 0.0 } else { for_puts };
         self.meter.moves -= (selection.live - moved_for_puts).min(self.meter.moves.max(0.0));

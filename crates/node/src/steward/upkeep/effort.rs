@@ -134,7 +134,7 @@ impl Effort {
     pub fn review(&mut self, ctx: &Context, pages: Pages, under_way: u64) {
         let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
         let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let (all, lag) = (left + self.walking + self.moving, self.share.lag());
+        let (all, lag) = (pages.work(ctx) + self.walking + self.expected, self.share.lag());
         // One that has fallen behind catches up, at no more than four times the pace.
         let within = |time: Duration| {
             let time = time - lag.min(time.mul_f64(MOST_LAG));
