@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::time::LEASE;
-use hotshard_map::{Harms, Map, MemberState, Report, Space, Tables};
+use hotshard_map::{Harm, Harms, Map, MemberState, Report, Space, Tables};
 
 use crate::leader::Leader;
 use crate::state::{Homes, Kind};
@@ -28,7 +28,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
-    let Harms { unreadable, lost } = map.harms();
+    // Only a pool that lacks something needs a pass over the whole map.
+    let is_whole =
+        state.census.count_short(map, |_, _| true) == 0 && map.harm_in_marks() <= Harm::AtRisk;
+    let Harms { unreadable, lost } = if is_whole { Harms::default() } else { map.harms() };
     let mut status = Status {
         formed: state.formed(),
         coordinator: view.seed.id,

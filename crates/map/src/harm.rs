@@ -41,7 +41,7 @@ impl Mark {
 }
 
 /// Counts of segments and tables.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Harms {
     /// Those that are unreachable or lost.
     pub unreadable: u64,

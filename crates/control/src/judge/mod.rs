@@ -15,12 +15,16 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::lateness::{CONFIRM, FORGIVING, Finding, Verdict};
+use hotshard_format::time::RENEWAL;
 
 use crate::State;
 use crate::clock::Awake;
 pub(crate) use evidence::Testimony;
 use evidence::{Charge, Evidence};
 
+/// Hearings are this far apart for each link between a member and a server, which keeps them to about a hundredth of
+/// a thread. They are no rarer than the members' reports.
+const TIME_FOR_LINK: Duration = Duration::from_micros(20);
 /// The bytes a second at which repair copies a server's data, and at which each taker loads a node's tables.
 const COPY_RATE: f64 = 200e6;
 /// No more harm than this is ever awaited. Copying is paced, so its disturbance does not grow with its length.
@@ -167,7 +171,11 @@ impl Judge {
         state: &State,
         now: Awake,
     ) {
-        let span = now - std::mem::replace(&mut self.reviewed, now);
+        let (span, links) = (now - self.reviewed, all.len() * state.map.servers.len());
+        if span < (TIME_FOR_LINK * links as u32).min(RENEWAL) {
+            return;
+        }
+        self.reviewed = now;
         while self.budget.0.pop_front_if(|at| now - *at >= BUDGET_SPAN).is_some() {}
         self.failures.retain(|_, verdict| {
             verdict.note(Finding::Prompt, span);

@@ -35,7 +35,7 @@ pub(crate) use last_rack::has_one_domain;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
-pub(crate) use reports::Reports;
+pub(crate) use reports::{Heard, Reports};
 pub(crate) use servers::ServerWatch;
 use tables::Spreader;
 

@@ -19,6 +19,8 @@ use crate::view::View;
 
 /// A turn rebuilds at most this many tables for each steward, and about this many bytes in all.
 const TURN: Duration = Duration::from_millis(200);
+/// The pause after a turn that found nothing to do. Each takes a pass over the shards.
+const EVEN_TURN: Duration = Duration::from_secs(2);
 const EACH_STEWARD: u32 = 4;
 const TURN_BYTES: u64 = 16 << 20;
 /// A server that has just come up may be about to go down again.
@@ -38,12 +40,13 @@ impl Spreader {
         }
         self.next_turn = view.awake + TURN;
         // The last turn's rebuilds must be done, and a lost table has nowhere to move from.
-        let is_busy = |kind, homes: Homes| {
-            kind == Kind::Draft || kind == Kind::Tables && homes.short(view.map)
-        };
-        if !servers.is_calm(view) || view.state.census.count(is_busy) > 0 {
+        let census = &view.state.census;
+        let short = census.count_short(view.map, |kind, _| kind == Kind::Tables);
+        if census.total(Kind::Draft) + short > 0 || !servers.is_calm(view) {
             return;
         }
+        // Unless something is found below, tables are even until they change, which they do slowly.
+        self.next_turn = view.awake + EVEN_TURN;
         let mut loads = Loads::new(view);
         let mut begun: BTreeMap<Incarnation, u32> = BTreeMap::new();
         let supply = view.state.supply();
@@ -65,6 +68,7 @@ impl Spreader {
                 && let Some(homes) = loads.improve(&row.tables, splits, view)
             {
                 (*count, bytes) = (*count + 1, bytes + row.tables.bytes());
+                self.next_turn = view.awake + TURN;
                 steps.push(Step::MoveTables { shard, epoch: row.epoch, homes });
             }
         }
@@ -79,10 +83,7 @@ impl ServerWatch {
             && (map.servers.iter())
                 .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
             && state.holdings().all(|(steward, _)| state.may_propose(steward))
-            && state
-                .census
-                .count(|_, homes| homes.short(map) && homes.readable(map) || homes.misplaced(map))
-                == 0
+            && !state.census.not_whole(map).any(|(_, homes, _)| homes.readable(map))
     }
 }
 

@@ -11,7 +11,7 @@ use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
 use super::pressure::Pressure;
 use crate::leader::Reports;
-use crate::state::{Holding, poolable};
+use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
 
 /// A shard stays with its steward for at least this long, unless that node leaves. Operators are
@@ -88,6 +88,8 @@ impl Node {
     }
 }
 
+pub(super) type Role = (Incarnation, [bool; 5]);
+
 /// A shard as the planner sees it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Piece {
@@ -115,18 +117,15 @@ pub(super) struct Board<'a> {
     pub advice: BTreeMap<ShardId, Advice>,
     /// How much more advice this turn may give.
     allowance: usize,
+    /// The buckets of all tables.
+    pub buckets: u64,
 }
 
 impl<'a> Board<'a> {
-    pub fn new(
-        view: View<'a>,
-        heat: &Heat,
-        reports: &Reports,
-        outstanding: impl Fn(ShardId) -> Option<Placement>,
-        allowance: usize,
-    ) -> Self {
+    /// The nodes, as yet without their shards.
+    pub fn new(view: View<'a>, reports: &Reports, allowance: usize) -> Self {
         let members = view.map.members.iter().filter(|(id, _)| view.state.may_propose(**id));
-        let mut nodes: Vec<Node> = members
+        let nodes: Vec<Node> = members
             .map(|(&id, member)| Node {
                 id,
                 draining: member.state == MemberState::Draining,
@@ -142,8 +141,30 @@ impl<'a> Board<'a> {
                 ..Node::default()
             })
             .collect();
+        Self { view, nodes, advice: BTreeMap::new(), allowance, buckets: 0 }
+    }
+
+    /// All that the rules know of the nodes, apart from their shards and loads.
+    pub fn roles(&self) -> Vec<Role> {
+        let role =
+            |it: &Node| (it.id, [it.draining, it.is_relieved, it.serving, it.open, it.is_suspect]);
+        self.nodes.iter().map(role).collect()
+    }
+
+    /// Gives each node its shards. This is the one pass over the map, so it looks nothing up for a shard.
+    pub fn deal(&mut self, heat: &Heat, outstanding: impl Iterator<Item = (ShardId, Placement)>) {
+        let (view, nodes) = (self.view, &mut self.nodes);
+        for node in nodes.iter_mut() {
+            node.shards.reserve(view.state.holding(node.id).shards() as usize);
+        }
+        let (mut outstanding, mut bequests) =
+            (outstanding.peekable(), view.map.bequests().peekable());
+        let is_short = |kind, _| kind == Kind::Tables;
+        let can_load_all = view.state.census.count_short(view.map, is_short) == 0;
         for ((id, row), heat) in view.map.all_shards().zip(&heat.shards) {
-            let advised = outstanding(id);
+            self.buckets += u64::from(row.tables.buckets);
+            let advised = outstanding.next_if(|it| it.0 == id).map(|it| it.1);
+            let has_bequest = std::iter::from_fn(|| bequests.next_if(|it| it.0 == id)).count() > 0;
             let Placement { steward, owned } = advised.unwrap_or(row.placement);
             let Ok(at) = nodes.binary_search_by_key(&steward, |node| node.id) else { continue };
             let node = &mut nodes[at];
@@ -160,13 +181,13 @@ impl<'a> Board<'a> {
             node.variance += f64::from(heat.quick.variance(owned));
             if advised.is_some() {
                 node.intake += if owned { table_bytes } else { 0 };
-            } else if view.map.bequest(id).is_none()
-                && (node.draining || row.draft.is_none() && view.map.can_load(&row.tables))
+            } else if !has_bequest
+                && (node.draining
+                    || row.draft.is_none() && (can_load_all || view.map.can_load(&row.tables)))
             {
                 node.shards.push(piece);
             }
         }
-        Self { view, nodes, advice: BTreeMap::new(), allowance }
     }
 
     pub fn spent(&self) -> bool {

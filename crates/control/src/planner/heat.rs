@@ -9,7 +9,7 @@ use hotshard_map::Map;
 
 use crate::HotShard;
 use crate::command::Loads;
-use crate::leader::Reports;
+use crate::leader::{Heard, Reports};
 use crate::view::View;
 
 /// What ordering a write costs a steward, in lookups: it is logged twice and written back twice.
@@ -63,12 +63,20 @@ pub(super) struct ShardHeat {
 #[derive(Debug, Default)]
 pub(crate) struct Heat {
     pub(super) shards: Vec<ShardHeat>,
+    /// No shard has any heat.
+    pub(super) is_cold: bool,
 }
 
 impl Heat {
     /// Reports do not arrive in step with the planner, so each member's newest is taken as a rate.
     pub(super) fn update(&mut self, view: View, reports: &Reports) {
         self.shards.resize(view.map.shards.len(), ShardHeat::default());
+        let is_idle = |(_, heard): (_, &Heard)| {
+            heard.report.shards.is_empty() && heard.report.direct.is_empty()
+        };
+        if self.is_cold && reports.fresh(view.awake).all(is_idle) {
+            return;
+        }
         for shard in &mut self.shards {
             (shard.newest, shard.direct, shard.direct_noise) = Default::default();
         }
@@ -84,7 +92,7 @@ impl Heat {
             }
             for load in &heard.report.shards {
                 let Some(row) = view.map.shards.get(load.shard.index()) else { continue };
-                if row.placement.steward == from || !is_arriving(load.shard) {
+                if !is_arriving(load.shard) || row.placement.steward == from {
                     let shard = &mut self.shards[load.shard.index()];
                     shard.newest.lookups += load.lookups as f32 * per_second;
                     shard.newest.writes += load.writes as f32 * per_second;
@@ -95,12 +103,13 @@ impl Heat {
         let blend = |old: f32, new: f32, weight| {
             Some(old + (new - old) * weight).filter(|rate| *rate > 1e-3).unwrap_or(0.0)
         };
+        let is_silent = |(id, _): &(Incarnation, _)| !reports.is_fresh(*id, view.awake);
+        let silent = Vec::from_iter(view.state.holdings().filter(is_silent).map(|(id, _)| id));
         for (heat, (id, row)) in self.shards.iter_mut().zip(view.map.all_shards()) {
             // A dead steward reports nothing, but its shards will be as hot as they were.
-            let steward = row.placement.steward;
-            if heat.newest.load(true) == 0.0
-                && heat.calm > 0.0
-                && !reports.is_fresh(steward, view.awake)
+            if !silent.is_empty()
+                && heat.newest.load(true) == 0.0
+                && silent.contains(&row.placement.steward)
             {
                 continue;
             }
@@ -115,6 +124,7 @@ impl Heat {
             heat.calm = blend(heat.calm, counted + heat.direct, CALM);
             heat.noise = blend(heat.noise, counted + heat.direct_noise, CALM);
         }
+        self.is_cold = self.shards.iter().all(|it| it.calm == 0.0 && it.quick.load(true) == 0.0);
     }
 
     /// The load of each steward, and of each shard of the `evicted`.
@@ -134,8 +144,13 @@ impl Heat {
     pub fn hottest(&self, count: usize, map: &Map) -> Vec<HotShard> {
         let all = (0..).map(ShardId).zip(&self.shards).map(|(id, heat)| (id, heat.quick));
         let mut all: Vec<(ShardId, Rates)> = all.filter(|(_, r)| r.load(true) >= 1.0).collect();
-        all.sort_unstable_by(|a, b| b.1.load(true).total_cmp(&a.1.load(true)));
-        let list = all.into_iter().take(count).map(|(shard, rates)| {
+        let hotter = |a: &(_, Rates), b: &(_, Rates)| b.1.load(true).total_cmp(&a.1.load(true));
+        if all.len() > count {
+            all.select_nth_unstable_by(count, hotter);
+            all.truncate(count);
+        }
+        all.sort_unstable_by(hotter);
+        let list = all.into_iter().map(|(shard, rates)| {
             let placement = map.shards[shard.index()].placement;
             HotShard {
                 shard,

@@ -16,15 +16,16 @@ mod trade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_map::Advice;
 
 use crate::Policy;
+use crate::ages::Aged;
 use crate::clock::Awake;
 use crate::leader::Reports;
 use crate::view::View;
 use balance::Balancer;
-use board::{Board, DWELL, Node};
+use board::{Board, DWELL, Node, Role};
 use division::Divider;
 use heat::Heat;
 pub(crate) use moves::Moves;
@@ -38,6 +39,8 @@ use trade::Trader;
 
 /// How often the planner runs.
 const TURN: Duration = Duration::from_millis(100);
+/// In an idle cluster that does not change, it runs this often.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 /// The rank rule runs once in this many turns.
 const RANK_TURNS: u64 = 10;
 /// Below this mean share of busy time, a node's pressure is no reason to deny it its share of shards.
@@ -63,6 +66,8 @@ pub(crate) struct Planner {
     /// The buckets of all tables, and until when they count as growing.
     buckets: (u64, Awake),
     outstanding: BTreeMap<ShardId, (Advice, Awake)>,
+    /// What the last turn went by, if it had no heat and no advice to wait for.
+    seen: Aged<(MapVersion, Vec<Role>)>,
     servers_in_use: usize,
     settles_at: Awake,
     next_turn: Awake,
@@ -86,8 +91,14 @@ impl Planner {
         });
         let allowance =
             (view.map.shards.len() / 32).max(128).saturating_sub(self.outstanding.len());
-        let advised = |id| self.outstanding.get(&id).map(|(advice, _)| advice.placement);
-        let mut board = Board::new(view, &self.heat, reports, advised, allowance);
+        let mut board = Board::new(view, reports, allowance);
+        if self.may_rest(&board) {
+            return by_steward;
+        }
+        board.deal(
+            &self.heat,
+            self.outstanding.iter().map(|(id, (advice, _))| (*id, advice.placement)),
+        );
         self.divider.divide(&mut board, &reports.totals);
         self.reserves.withhold(&mut board);
         self.gauge.measure(&mut board, &self.heat, reports);
@@ -111,8 +122,22 @@ impl Planner {
         view.group.fit().filter(|id| !reserves.contains(id)).collect()
     }
 
-    fn tables_grow(&mut self, view: View) -> bool {
-        let buckets = view.map.shards.iter().map(|row| u64::from(row.tables.buckets)).sum();
+    /// Whether a turn would find what the last one did. Only time could change that, so one is still taken now and then.
+    fn may_rest(&mut self, board: &Board) -> bool {
+        let (now, seen) = (board.view.awake, (board.view.map.version, board.roles()));
+        let is_quiet =
+            self.heat.is_cold && self.outstanding.is_empty() && now >= self.settles_at + TURN;
+        let rests = is_quiet && self.seen.value == seen && now - self.seen.since < LONGEST_REST;
+        if !rests {
+            // A turn that was not quiet may leave work for the next.
+            self.seen =
+                Aged { value: if is_quiet { seen } else { Default::default() }, since: now };
+        }
+        rests
+    }
+
+    fn tables_grow(&mut self, board: &Board) -> bool {
+        let (view, buckets) = (board.view, board.buckets);
         let (before, until) = &mut self.buckets;
         if (1..buckets).contains(&std::mem::replace(before, buckets)) {
             *until = view.awake + DWELL;
@@ -171,7 +196,7 @@ impl Planner {
             Policy::Rank => self.fitter.plan(board, true),
             Policy::Planner => {
                 self.fitter.plan(board, true);
-                let ration = self.tables_grow(board.view).then_some(&mut self.ration);
+                let ration = self.tables_grow(board).then_some(&mut self.ration);
                 if has_settled {
                     ownership::rehome(board, by_pressure, ration);
                 }

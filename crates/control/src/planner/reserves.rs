@@ -39,6 +39,10 @@ pub(super) struct Reserves {
 impl Reserves {
     /// The reserves, once enough are called to stand in for stewards that are gone, leaving or slow.
     pub fn list(&self, view: View) -> BTreeSet<Incarnation> {
+        self.list_for(view, index_bytes(view))
+    }
+
+    fn list_for(&self, view: View, index_bytes: u64) -> BTreeSet<Incarnation> {
         let budget = |id: &Incarnation| view.map.members[id].applicant.index_budget;
         let can_steward =
             |id: &Incarnation| view.map.members.get(id).is_some_and(|it| it.takes_shards());
@@ -50,7 +54,7 @@ impl Reserves {
             .filter(can_steward)
             .partition(|id| view.state.holding(*id).shards() > 0);
         reserves.sort_by_key(|id| (!view.group.judge.has_emptied(*id), budget(id), Reverse(*id)));
-        let index = u128::from(index_bytes(view)) * THIRDS / 3;
+        let index = u128::from(index_bytes) * THIRDS / 3;
         let suffice = |stewards: &[Incarnation]| {
             let budgets = stewards.iter().map(|id| u128::from(budget(id)));
             // The rest must hold the index if the largest is lost.
@@ -69,7 +73,7 @@ impl Reserves {
         let view = board.view;
         let stays = |id| view.group.has(id) || view.group.steps_aside(id);
         let is_whole = view.state.holdings().all(|(id, _)| stays(id));
-        let reserves = self.list(view);
+        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
         for node in board.nodes.iter_mut().filter(|node| node.holding.shards() == 0) {
             if reserves.contains(&node.id) || !is_whole && !node.draining {
                 (node.open, node.serving) = (false, false);
@@ -80,7 +84,7 @@ impl Reserves {
     /// Notes whether the stewards need help. A bulk load keeps any number of them busy.
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
         let view = board.view;
-        let reserves = self.list(view);
+        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
         let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
         self.refusals.follow(reports.totals.writes_refused, view.awake);
         let is_refusing = gauge.is_live && view.awake - self.refusals.since < FOR / 3;

@@ -123,9 +123,17 @@ impl Pool {
     }
 
     fn usable<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = (ServerId, &'a Arena, u64)> {
-        self.arenas.iter().filter_map(|(id, arena)| {
-            let server = &map.servers[id];
-            usable(server).then_some((*id, arena, server.region_bytes))
+        self.usable_rows(map).map(|(id, arena, row)| (id, arena, row.region_bytes))
+    }
+
+    /// Each new segment takes several passes over the servers, so they look nothing up.
+    fn usable_rows<'a>(
+        &'a self,
+        map: &'a Map,
+    ) -> impl Iterator<Item = (ServerId, &'a Arena, &'a Server)> {
+        self.arenas.iter().zip(&map.servers).filter_map(|((id, arena), (mapped, row))| {
+            assert_eq!(id, mapped, "every server in the map has an arena");
+            usable(row).then_some((*id, arena, row))
         })
     }
 }

@@ -13,7 +13,7 @@ const UNMATCHED: u64 = 32;
 pub(crate) fn sides_are_even(map: &Map) -> bool {
     let all = || map.servers.iter().filter(|(_, row)| usable(row));
     let by_side = pairs(all().map(|(_, row)| (row.berth.side, row.region_bytes)));
-    let by_domain = pairs(all().map(|(id, row)| (map.domain_of(*id), row.region_bytes)));
+    let by_domain = pairs(all().map(|(id, row)| (row.domain(*id), row.region_bytes)));
     let half = all().map(|(_, row)| row.region_bytes).sum::<u64>() / 2;
     by_side.min(by_domain) >= half - half / UNMATCHED
 }

@@ -1,7 +1,6 @@
 //! How many more segments the pool can give, and how many of them are held back.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Domain, LEAST_SPARES, Map, Tables};
@@ -48,16 +47,21 @@ pub(crate) struct Crew {
     pub stewards: u64,
 }
 
-fn sums<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
-    let mut sums = BTreeMap::new();
-    blocks.for_each(|(key, each)| *sums.entry(key).or_default() += each);
+/// The sum for each key, in the keys' order.
+fn sums<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> Vec<(K, u64)> {
+    let mut sums = Vec::from_iter(blocks);
+    sums.sort_unstable();
+    sums.dedup_by(|(key, more), (kept, sum)| {
+        *sum += if key == kept { *more } else { 0 };
+        key == kept
+    });
     sums
 }
 
 /// How many pairs of blocks with different keys can be made. Every count of room goes through here.
 pub(super) fn pairs<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> u64 {
     let (sum, most) =
-        sums(blocks).values().fold((0, 0), |(sum, most), each| (sum + each, most.max(*each)));
+        sums(blocks).iter().fold((0, 0), |(sum, most), (_, each)| (sum + each, most.max(*each)));
     (sum / 2).min(sum - most)
 }
 
@@ -197,29 +201,34 @@ impl Pool {
     /// The part of all replicas that a server can hold in an evenly filled pool. No domain has over half.
     pub fn share(&self, server: ServerId, map: &Map) -> f64 {
         let sizes =
-            sums(map.servers.iter().map(|(id, row)| (map.domain_of(*id), row.region_bytes)));
-        let (own, all) = (sizes[&map.domain_of(server)] as f64, sizes.values().sum::<u64>() as f64);
+            || map.servers.iter().map(|(id, row)| (row.domain(*id), row.region_bytes as f64));
+        let domain = map.domain_of(server);
+        let own: f64 = sizes().filter(|it| it.0 == domain).map(|it| it.1).sum();
+        let all: f64 = sizes().map(|it| it.1).sum();
         map.servers[&server].region_bytes as f64 / all.max(2.0 * own)
     }
 
     /// The pairs that the usable servers can make of so many blocks each.
     fn pairs(&self, map: &Map, blocks: impl Fn(ServerId, &Arena, u64) -> u64) -> u64 {
         pairs(
-            self.usable(map).map(|(id, arena, size)| (map.domain_of(id), blocks(id, arena, size))),
+            self.usable_rows(map)
+                .map(|(id, it, row)| (row.domain(id), blocks(id, it, row.region_bytes))),
         )
     }
 
     /// The domain with the most free blocks, and how many those are.
     pub(super) fn emptiest(&self, map: &Map) -> Option<(Domain, u64)> {
-        let free = sums(self.usable(map).map(|(id, it, _)| (map.domain_of(id), it.holes.blocks())));
+        let free =
+            sums(self.usable_rows(map).map(|(id, it, row)| (row.domain(id), it.holes.blocks())));
         free.into_iter().max_by_key(|(_, blocks)| *blocks)
     }
 
     /// A rack with half of the pool or more, so that any pair without it wastes room.
     pub(super) fn dominant_rack(&self, map: &Map) -> Option<Domain> {
-        let sizes = sums(self.usable(map).map(|(id, _, size)| (map.domain_of(id), size)));
-        let (all, (domain, most)) =
-            (sizes.values().sum::<u64>(), sizes.iter().max_by_key(|it| it.1)?);
+        let sizes =
+            sums(self.usable_rows(map).map(|(id, _, row)| (row.domain(id), row.region_bytes)));
+        let all: u64 = sizes.iter().map(|it| it.1).sum();
+        let (domain, most) = sizes.iter().max_by_key(|it| it.1)?;
         let is_rack = map.servers.values().any(|row| row.berth.domain == Some(*domain));
         (is_rack && sizes.len() > 2 && 2 * most >= all).then_some(*domain)
     }

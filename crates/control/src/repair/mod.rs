@@ -88,11 +88,9 @@ fn most_twins(supply: Supply, least: u64) -> usize {
 
 /// Where the segments lie that repair has yet to do and can read, with how many they are.
 fn overdue(view: View, servers: &ServerWatch) -> impl Iterator<Item = (Homes, u64)> {
-    let all = view
-        .shared
-        .state
-        .census
-        .of_kind(Kind::Segment)
+    let all = view.shared.state.census.not_whole(view.map).filter(|it| it.0 == Kind::Segment);
+    let all = all
+        .map(|(_, homes, count)| (homes, count))
         .chain(retained(view.map).map(|homes| (homes, 1)));
     all.filter(move |(homes, _)| homes.readable(view.map) && needs_repair(*homes, view, servers))
 }

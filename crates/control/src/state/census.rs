@@ -35,11 +35,6 @@ impl Homes {
         self.0.contains(&Some(server))
     }
 
-    /// Whether both are usable but in one domain, so that repair has to move one.
-    pub fn misplaced(self, map: &Map) -> bool {
-        !self.short(map) && !map.has_pair(self.servers())
-    }
-
     /// Whether repair has to make another replica.
     pub fn short(self, map: &Map) -> bool {
         self.servers().filter(|id| usable(&map.servers[id])).count() < 2
@@ -155,39 +150,56 @@ impl Census {
         servers: impl IntoIterator<Item = ServerId>,
         wanted: impl Fn(Kind, Homes) -> bool,
     ) -> u64 {
-        self.count_under(servers.into_iter().map(Some).collect(), wanted)
+        self.sum(self.under(servers.into_iter().map(Some).collect()), wanted)
     }
 
     /// Counts among what is [short](Homes::short), which in a healthy pool takes no time.
     pub fn count_short(&self, map: &Map, wanted: impl Fn(Kind, Homes) -> bool) -> u64 {
-        let unusable = map.servers.iter().filter(|(_, row)| !usable(row)).map(|(id, _)| Some(*id));
-        self.count_under(unusable.chain([None]).collect(), wanted)
+        self.sum(self.short(map), wanted)
     }
 
-    fn count_under(
+    /// What is short, or has both replicas in one domain, with how many there are of each.
+    pub fn not_whole(&self, map: &Map) -> impl Iterator<Item = (Kind, Homes, u64)> {
+        let mut domains = BTreeMap::<_, Vec<ServerId>>::new();
+        for (id, row) in map.servers.iter().filter(|(_, row)| usable(row)) {
+            domains.entry(row.domain(*id)).or_default().push(*id);
+        }
+        let misplaced = domains.into_values().filter(|all| all.len() > 1).flat_map(move |all| {
+            let keys = self.under(all.iter().copied().map(Some).collect());
+            keys.filter(move |(_, homes)| {
+                homes.0.iter().all(|id| id.is_some_and(|id| all.binary_search(&id).is_ok()))
+            })
+        });
+        self.short(map).chain(misplaced).map(|key| (key.0, key.1, self.counts[&key]))
+    }
+
+    fn short(&self, map: &Map) -> impl Iterator<Item = (Kind, Homes)> + use<'_> {
+        let unusable = map.servers.iter().filter(|(_, row)| !usable(row)).map(|(id, _)| Some(*id));
+        self.under([None].into_iter().chain(unusable).collect())
+    }
+
+    /// Each key that is under any of these, once.
+    fn under(&self, servers: BTreeSet<Option<ServerId>>) -> impl Iterator<Item = (Kind, Homes)> {
+        let all = servers.clone().into_iter().flat_map(|server| {
+            self.by_server.get(&server).into_iter().flatten().map(move |key| (server, *key))
+        });
+        let is_first = move |(server, (_, Homes([first, _]))): &(_, (Kind, Homes))| {
+            first == server || !servers.contains(first)
+        };
+        all.filter(is_first).map(|(_, key)| key)
+    }
+
+    fn sum(
         &self,
-        servers: BTreeSet<Option<ServerId>>,
+        keys: impl Iterator<Item = (Kind, Homes)>,
         wanted: impl Fn(Kind, Homes) -> bool,
     ) -> u64 {
-        let mut sum = 0;
-        for server in &servers {
-            // One that is under two of them counts under the first.
-            let is_first = |homes: Homes| homes.0[0] == *server || !servers.contains(&homes.0[0]);
-            let keys = self.by_server.get(server).into_iter().flatten();
-            let keys = keys.filter(|(kind, homes)| is_first(*homes) && wanted(*kind, *homes));
-            sum += keys.map(|key| self.counts[key]).sum::<u64>();
-        }
-        sum
-    }
-
-    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (Homes, u64)> {
-        let from = self.counts.range((kind, Homes([None; 2]))..);
-        from.take_while(move |((of, _), _)| *of == kind).map(|(&(_, homes), n)| (homes, *n))
+        keys.filter(|(kind, homes)| wanted(*kind, *homes)).map(|key| self.counts[&key]).sum()
     }
 
     /// The segments and tables that have no replica left.
     pub fn lost(&self) -> u64 {
-        self.count_under([None].into(), |_, homes| homes.servers().next().is_none())
+        self.sum(self.under([None].into()), |_, homes| homes.servers().next().is_none())
     }
 
     /// Orders a new pair so that the server with fewer primaries of these kinds gets this one.
