@@ -25,6 +25,11 @@ const LONG_FREEZE: Duration = Duration::from_millis(10);
 /// Advice is kept for this long, which is well before the planner gives it up and plans afresh.
 const ADVICE_KEEPS: Duration = Duration::from_millis(500);
 
+/// A token bucket spaces the freezes that advice causes. Every member has to be sent the rows of all shards that are
+/// frozen together before any of them thaws, and a shard that waits for its turn still takes writes.
+const FREEZE_GAP: Duration = Duration::from_micros(125);
+const FREEZE_BURST: u32 = 32;
+
 #[derive(Default)]
 pub struct Reshaper {
     /// The shards that are not in [`Stage::Serving`], oldest first.
@@ -33,6 +38,8 @@ pub struct Reshaper {
     early_releases: FxHashMap<ShardId, Epoch>,
     /// Advice that a rebuild stands in the way of, with when it came. The loss of a server may end that rebuild.
     put_off: Vec<(Advice, Moment)>,
+    /// When the bucket of freezes is full again.
+    rested_at: Moment,
 }
 
 impl Reshaper {
@@ -83,7 +90,7 @@ impl Reshaper {
         std::mem::take(&mut self.put_off).into_iter().for_each(|it| self.consider(ctx, shards, it));
         self.reshaping.retain(|&id| {
             let Some(shard) = shards.get_mut(id) else { return false };
-            follow_advice(ctx, shard);
+            follow_advice(ctx, shard, &mut self.rested_at);
             propose_when_flushed(ctx, shard, log.finished);
             if let Stage::Proposed { goal, adopt, ref mut repeat } = shard.stage
                 && repeat.proposal_due(ctx.now)
@@ -191,15 +198,18 @@ fn rebuild_allows_advice(ctx: &Context, shard: &ShardState) -> bool {
 }
 
 /// Advice often comes with the loss of a server, so it waits out the barrier that the loss has raised.
-fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
+fn follow_advice(ctx: &mut Context, shard: &mut ShardState, rested_at: &mut Moment) {
     if let Stage::Advised(goal) = shard.stage
         && shard.barriers_passed(ctx)
     {
-        if rebuild_allows_advice(ctx, shard) && shard.may_change(ctx) {
+        if !rebuild_allows_advice(ctx, shard) || !shard.may_change(ctx) {
+            shard.stage.drop_advice();
+        } else if *rested_at - ctx.now >= FREEZE_GAP * FREEZE_BURST {
+            ctx.wake_at(*rested_at);
+        } else {
+            *rested_at = ctx.now.max(*rested_at) + FREEZE_GAP;
             shard.rebuild = None;
             shard.stage.freeze(goal.placement, ctx.now);
-        } else {
-            shard.stage.drop_advice();
         }
     }
 }
@@ -251,6 +261,26 @@ mod tests {
             let Some(Proposal::EndEpoch { fed, .. }) = ctx.proposals.pop() else { panic!() };
             assert_eq!((fed.pages, fed.version.0, fed.committed.0), (pages, pages, committed));
         }
+    }
+
+    #[test]
+    fn much_advice_freezes_few_shards_at_a_time() {
+        let mut ctx = with_tables([Extent { server: ServerId(1), offset: 0 }]);
+        ctx.map.shards.resize(100, ctx.map.shards[0].clone());
+        ctx.lease = Moment::NEVER;
+        let (mut shards, mut reshaper, log) =
+            (Shards::default(), Reshaper::default(), Log::with_room());
+        let placement = Placement { steward: Incarnation(9), owned: true };
+        for (id, row) in ctx.map.all_shards() {
+            shards.insert(ShardState::new(id, row, true));
+            reshaper.advised(&ctx, &mut shards, Advice { shard: id, epoch: row.epoch, placement });
+        }
+        let frozen = [0, 1, 4, 4, 4].map(|millis| {
+            ctx.now = ctx.now + Duration::from_millis(millis);
+            reshaper.poll(&mut ctx, &mut shards, &log);
+            shards.all().filter(|it| it.is_frozen()).count()
+        });
+        assert_eq!(frozen, [32, 40, 72, 100, 100]);
     }
 
     #[test]
