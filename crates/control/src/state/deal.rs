@@ -5,13 +5,42 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_map::{Mark, Placement, Shard, Tables};
 
 use super::{State, poolable};
 use crate::Policy;
 use crate::command::Hints;
 use crate::pool::{Haunts, usable};
+
+/// Choosing two servers takes a pass over all of them, and every coordinator forms the cluster in one step. So
+/// it makes only about this many choices, which still fill the servers evenly.
+const LEAST_CHOICES: usize = 1024;
+const CHOICES_FOR_SERVER: usize = 12;
+
+/// Where one steward's first tables have gone.
+#[derive(Default)]
+struct Homing {
+    haunts: Haunts,
+    /// The servers that were chosen last, and how many more tables they are to get.
+    last: Option<([ServerId; 2], usize)>,
+}
+
+impl Homing {
+    /// Places one shard's tables. A `run` of shards go to the same two servers, if those have the room.
+    fn place(&mut self, state: &mut State, buckets: u32, run: usize) -> Option<Tables> {
+        let bytes = u64::from(buckets) * BUCKET_BYTES;
+        let has_room = |pair: &[ServerId; 2]| pair.iter().all(|id| state.pool.has_room(*id, bytes));
+        let (pair, left) = match self.last.filter(|(pair, left)| *left > 0 && has_room(pair)) {
+            Some((pair, left)) => (pair.map(|id| state.pool.take_table(id, bytes)), left),
+            None => (state.pool.take_tables(&state.map, bytes, &self.haunts)?, run),
+        };
+        self.last = Some((pair.map(|replica| replica.server), left - 1));
+        let tables = state.tables_on(pair, buckets);
+        self.haunts.add(&tables);
+        Some(tables)
+    }
+}
 
 /// The members that take shards, with what each has been dealt so far.
 struct Dealer {
@@ -98,13 +127,14 @@ impl State {
     fn with_first_shards(&self, hints: &Hints) -> Option<Self> {
         let mut formed = self.clone();
         let mut dealer = Dealer::new(self, hints);
-        let (buckets, mut haunts) = (self.map.settings.first_buckets, BTreeMap::<_, Haunts>::new());
+        let (buckets, mut homes) = (self.map.settings.first_buckets, BTreeMap::<_, Homing>::new());
+        let choices = LEAST_CHOICES.max(CHOICES_FOR_SERVER * self.map.servers.len());
+        let run = (self.map.settings.shards as usize / choices).max(1);
         let sample = Tables::new(self.next_version(), buckets, []);
         for id in (0..self.map.settings.shards).map(ShardId) {
             let placement = dealer.deal(sample.index_bytes(), 0, true);
-            let haunts = haunts.entry(placement.steward).or_default();
-            let tables = formed.new_tables(buckets, haunts)?;
-            haunts.add(&tables);
+            let homing = homes.entry(placement.steward).or_default();
+            let tables = homing.place(&mut formed, buckets, run)?;
             let none = MapVersion(0);
             let row = Shard {
                 placement,

@@ -210,10 +210,14 @@ impl State {
         }
     }
 
-    pub(super) fn new_tables(&mut self, buckets: u32, haunts: &Haunts) -> Option<Tables> {
+    fn new_tables(&mut self, buckets: u32, haunts: &Haunts) -> Option<Tables> {
         let pair = self.pool.take_tables(&self.map, u64::from(buckets) * BUCKET_BYTES, haunts)?;
+        Some(self.tables_on(pair, buckets))
+    }
+
+    pub(super) fn tables_on(&self, pair: [Extent; 2], buckets: u32) -> Tables {
         let replicas = self.census.order(pair, &[Kind::Tables, Kind::Draft]);
-        Some(Tables::new(self.next_version(), buckets, replicas))
+        Tables::new(self.next_version(), buckets, replicas)
     }
 
     pub(super) fn retire_tables(&mut self, tables: &Tables) {

@@ -100,3 +100,15 @@ fn a_pool_of_two_servers_is_warned_of_however_empty_it_is() {
     let warnings = cluster.status().warnings;
     assert!(warnings.iter().any(|it| it.contains("none can be lost")), "{warnings:?}");
 }
+
+/// With a status that placed every table, this took hours.
+#[test]
+fn a_wide_cluster_forms_with_its_tables_spread_so_evenly_that_none_moves() {
+    let mut cluster = Cluster::new(&Shape { servers: 200, shards: 65_536, ..Shape::default() });
+    cluster.within(ms(2000), |c| c.status().formed);
+    let tables = |c: &Cluster| Vec::from_iter(c.status().server_list.iter().map(|it| it.tables));
+    let first = tables(&cluster);
+    assert!(first.iter().all(|count| count.abs_diff(655) < 100), "{first:?}");
+    cluster.run(ms(4000));
+    assert_eq!(tables(&cluster), first);
+}
