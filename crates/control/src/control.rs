@@ -14,8 +14,8 @@ use crate::roll::Roll;
 use crate::uptime::Second;
 use crate::view::Shared;
 use crate::{
-    Command, Config, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
-    State, Status,
+    Command, Config, Gossip, Grantor, LinkId, Output, Probe, Probed, Progress, Refusal, Request,
+    Seed, State, Status,
 };
 
 /// Each member's messages bring polls, so a pass over the members at each would grow with the square of their number.
@@ -148,7 +148,8 @@ impl Control {
         }
         self.leader = leading.then(|| Leader::new(self.shared.view(now)));
         if leading {
-            let grant = self.grant(None, now);
+            let cluster = self.shared.state.map.settings.cluster;
+            let grant = Grant { leading, cluster, ..self.shared.leases.grantor.greeting(now) };
             self.outbox.extend(self.feed.links().map(|id| Output::Send(id, ToNode::Grant(grant))));
             self.feed.broadcast_by(now.moment);
         }
@@ -156,6 +157,25 @@ impl Control {
 
     /// A message from a node. The first one opens the link. `now` must be read after it arrived.
     pub fn received(&mut self, link: LinkId, message: ToCoordinator, now: Now) {
+        if let ToCoordinator::Renew(renewal) = &message {
+            self.tell_grantor();
+            let grant = self.shared.leases.grantor.answer(renewal, now);
+            self.outbox.push(Output::Send(link, ToNode::Grant(grant)));
+        }
+        self.received_but_for_grant(link, message, now);
+    }
+
+    /// For a driver that answers renewals on another thread. Each [poll](Self::poll) brings it up to date.
+    pub fn grantor(&self) -> Grantor {
+        self.shared.leases.grantor.clone()
+    }
+
+    fn tell_grantor(&mut self) {
+        self.shared.leases.tell_grantor(&self.shared.state.map, self.leader.is_some());
+    }
+
+    /// The same as [`Self::received`], for such a driver.
+    pub fn received_but_for_grant(&mut self, link: LinkId, message: ToCoordinator, now: Now) {
         let awake = self.shared.clock.advance(now.moment);
         match (message, &mut self.leader) {
             (ToCoordinator::Renew(renewal), _) => self.renew(link, &renewal, now),
@@ -179,22 +199,8 @@ impl Control {
             let sent_after = (renewal.echo - Moment::default()).min(now.moment - leases.started);
             roll.renewed(id, link, leases.started + sent_after);
         }
-        let granted = self.feed.follows(link, &state.map)
-            && leases.renew(link, renewal, &state.map, (now.moment, clock.at(now.moment)));
-        let grant = self.grant(granted.then_some(renewal.sent), now);
-        self.outbox.push(Output::Send(link, ToNode::Grant(grant)));
-    }
-
-    fn grant(&self, lease_from: Option<Moment>, now: Now) -> Grant {
-        Grant {
-            lease_from,
-            coordinator: self.shared.seed.id,
-            voters: self.shared.seed.voters,
-            leading: self.leader.is_some(),
-            cluster: self.shared.state.map.settings.cluster,
-            wall: now.wall,
-            clock: Moment::default() + (now.moment - self.shared.leases.started),
-            started: self.shared.leases.started,
+        if self.feed.follows(link, &state.map) {
+            leases.renewed(link, renewal, &state.map, clock.at(now.moment));
         }
     }
 
@@ -246,6 +252,7 @@ impl Control {
     /// Runs timers, appends all output to `out`, and returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Moment {
         let awake = self.shared.clock.advance(now.moment);
+        self.tell_grantor();
         out.append(&mut self.outbox);
         let Shared { state, leases, group, second, ages, stock, .. } = &mut self.shared;
         second.follow(&state.map, now.moment);

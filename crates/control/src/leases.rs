@@ -1,4 +1,4 @@
-//! The leases that this coordinator has granted, and what it knows of the others'.
+//! Which members this coordinator hears, and what it knows of the others' leases.
 //!
 //! Two clocks are in play. Whether a grant has run out is a matter of safety, and is judged by the
 //! real one. Whether a node seems dead is judged by [`Awake`], which stands still while this process
@@ -10,11 +10,11 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment};
-use hotshard_map::{Map, MemberState, Renewal, SUSPECT};
+use hotshard_map::{Map, Renewal, SUSPECT};
 
 use crate::clock::{Awake, Streak};
 use crate::leader::group::Standing;
-use crate::{Gossip, LinkId, Output, Seed};
+use crate::{Gossip, Grantor, LinkId, Output, Seed};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(50);
 /// Gossip and renewals older than this say nothing of the present.
@@ -26,8 +26,6 @@ const MASS_SILENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 struct Holder {
-    /// No grant to it is newer, on the real clock.
-    granted: Moment,
     renewed: Option<Awake>,
     /// Its silence counts from here.
     silent_from: Awake,
@@ -45,6 +43,9 @@ pub(crate) struct Leases {
     voters: u8,
     pub started: Moment,
     pub caught_up: bool,
+    pub grantor: Grantor,
+    /// The members have changed since the grantor was told of them.
+    has_new_members: bool,
     holders: BTreeMap<Incarnation, Holder>,
     /// The last renewal from anyone.
     heard: Option<Awake>,
@@ -69,6 +70,8 @@ impl Leases {
             voters: seed.voters,
             started,
             caught_up: false,
+            grantor: Grantor::new(seed, started),
+            has_new_members: false,
             holders: BTreeMap::new(),
             heard: None,
             stragglers_until: Awake::default(),
@@ -83,11 +86,10 @@ impl Leases {
 
     /// Keeps one holder for each member.
     pub fn follow(&mut self, map: &Map, awake: Awake) {
+        self.has_new_members = true;
         self.holders.retain(|id, _| map.members.contains_key(id));
         for id in map.members.keys() {
             self.holders.entry(*id).or_insert_with(|| Holder {
-                // An earlier life of this coordinator may have granted one just before it ended.
-                granted: self.started,
                 renewed: None,
                 silent_from: awake + FIRST_RENEWAL,
                 settled: MapVersion(0),
@@ -98,16 +100,16 @@ impl Leases {
         }
     }
 
-    /// Says whether the lease is granted.
-    pub fn renew(
-        &mut self,
-        link: LinkId,
-        renewal: &Renewal,
-        map: &Map,
-        (now, awake): (Moment, Awake),
-    ) -> bool {
-        if renewal.unanswered >= LEASE {
-            return false;
+    pub fn tell_grantor(&mut self, map: &Map, leading: bool) {
+        if std::mem::take(&mut self.has_new_members) {
+            self.grantor.follow_members(map);
+        }
+        self.grantor.follow_coordinator(map.settings.cluster, self.caught_up, leading);
+    }
+
+    pub fn renewed(&mut self, link: LinkId, renewal: &Renewal, map: &Map, awake: Awake) {
+        if renewal.is_one_way() {
+            return;
         }
         // A link that has stopped working in either direction counts as silent from then on.
         let worked = awake.less(renewal.unanswered);
@@ -123,18 +125,13 @@ impl Leases {
         }
         self.heard = self.heard.max(Some(worked));
         let Some(id) = renewal.member.filter(|_| renewal.cluster == map.settings.cluster) else {
-            return false;
+            return;
         };
-        let Some(holder) = self.holders.get_mut(&id) else { return false };
+        let Some(holder) = self.holders.get_mut(&id) else { return };
         holder.silent_from = holder.renewed.map_or(worked, |_| holder.silent_from.max(worked));
         holder.renewed = holder.renewed.max(Some(worked));
         holder.settled = holder.settled.max(renewal.settled);
         holder.has_seen = holder.has_seen.max(renewal.have);
-        let granted = self.caught_up && map.members[&id].state != MemberState::Evicting;
-        if granted {
-            holder.granted = holder.granted.max(now);
-        }
-        granted
     }
 
     pub fn gossip(&mut self, gossip: Gossip, map: &Map, awake: Awake) {
@@ -175,7 +172,7 @@ impl Leases {
             from: self.id,
             cluster: map.settings.cluster,
             quiet: self.quiet(awake),
-            expired: map.members.keys().copied().filter(|id| self.expired(*id, map, now)).collect(),
+            expired: self.grantor.expired(now),
             heard: self.holders.keys().copied().filter(|id| self.hears(*id, awake)).collect(),
             listens_to: self.recent(awake).map(|gossip| gossip.from).collect(),
             standing,
@@ -215,10 +212,6 @@ impl Leases {
 
     fn most_are_silent(&self, awake: Awake) -> bool {
         self.silent_for(RECENT, awake).count() * 2 > self.holders.len()
-    }
-
-    fn expired(&self, id: Incarnation, map: &Map, now: Moment) -> bool {
-        map.members[&id].state == MemberState::Evicting && now - self.holders[&id].granted >= LEASE
     }
 
     pub fn majority(&self) -> usize {
@@ -277,8 +270,9 @@ impl Leases {
     }
 
     /// Whether a member that is being evicted can no longer hold a lease.
-    pub fn run_out(&self, id: Incarnation, map: &Map, now: Moment) -> bool {
-        let reports = self.holders[&id].expired_at.len() + usize::from(self.expired(id, map, now));
+    pub fn run_out(&self, id: Incarnation, now: Moment) -> bool {
+        let has_expired = self.grantor.expired(now).contains(&id);
+        let reports = self.holders[&id].expired_at.len() + usize::from(has_expired);
         reports >= self.majority() || !upheld(Rule::EvictAfterLease)
     }
 

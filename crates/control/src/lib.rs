@@ -9,6 +9,7 @@ mod command;
 mod config;
 mod control;
 mod feed;
+mod grantor;
 mod io;
 mod leader;
 mod leases;
@@ -27,6 +28,7 @@ mod view;
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
+pub use grantor::Grantor;
 pub use io::{
     Findings, Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request,
     Ruling, Seed,

@@ -177,7 +177,10 @@ pub async fn read_message<T: DeserializeOwned>(
 }
 
 /// Memory is taken as the bytes arrive, not on the word of the prefix.
-async fn read_frame(reader: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Vec<u8>> {
+pub async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+) -> io::Result<Vec<u8>> {
     let length = reader.read_u32_le().await? as usize;
     if length > limit {
         let why = format!("a frame of {length} bytes is over the limit of {limit}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::lateness::Reading;
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::{LEASE, Moment, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use crate::{Applicant, Counters, Deltas, PackedMap, Placement, Proposal};
@@ -59,6 +59,13 @@ pub struct Renewal {
     /// The [`Grant::clock`] of the last grant on this link. It shows that the node ran after that time,
     /// however long this message has lain unread.
     pub echo: Moment,
+}
+
+impl Renewal {
+    /// Whether no answers get through, so that it earns no lease.
+    pub fn is_one_way(&self) -> bool {
+        self.unanswered >= LEASE
+    }
 }
 
 /// What a member cannot reach. It goes with each renewal, once the member has tried every server.

@@ -94,7 +94,7 @@ pub(super) fn next_link<'a>(view: View, mut queued: impl Iterator<Item = &'a Ste
 pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
     let evicting = view.map.members.iter().filter(|(_, row)| row.state == MemberState::Evicting);
     evicting
-        .filter(move |(id, _)| view.leases.run_out(**id, view.map, view.now))
+        .filter(move |(id, _)| view.leases.run_out(**id, view.now))
         .map(|(id, _)| Step::Evicted(*id))
 }
 

@@ -1,8 +1,11 @@
-//! The thread that drives [`Control`] and serves the nodes. It waits for neither Raft nor a disk.
+//! The thread that drives [`Control`], and the one that serves the nodes' links. Neither waits for Raft or a disk.
+//!
+//! The second only moves bytes and answers renewals, so no lease waits for a decision or a status.
 
 mod node_link;
 mod probe;
 mod proposer;
+mod vetting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,11 +19,13 @@ use hotshard_control::{
 use hotshard_format::ids::ShardId;
 use hotshard_format::time::{Moment, Now};
 use hotshard_link::clock;
-use hotshard_map::{Advice, Errand, Grant, Placement, Shard, ToCoordinator, ToNode};
-use node_link::NodeLink;
+use hotshard_map::{Advice, Errand, Placement, Shard, ToCoordinator, ToNode};
+use node_link::{Counter, NodeLink, Received};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use vetting::GRACE;
 
 use crate::lineup::{self, Pool};
 use crate::peer::Peer;
@@ -30,22 +35,18 @@ use crate::{ClusterConfig, Doubt, Status, era, leadership, stamps};
 
 /// The length of each of the desk's queues.
 pub const QUEUE: usize = 1024;
-/// The most inputs that are taken from one queue between two polls.
+/// The most events that are taken between two polls.
 const BATCH: usize = 64;
+/// The nodes' messages that can wait for the desk, which is what 500 nodes send in 4 s. It takes them all at once,
+/// since a member whose renewal is still waiting would seem silent.
+const MESSAGES: usize = 1 << 16;
 const MAX_PROBES: usize = 256;
-/// For how long a coordinator in doubt keeps a node's link.
-const LONGEST_REFUSAL: Duration = Duration::from_secs(2);
 /// How many nodes are asked for the era at a time, and how often.
 const ERA_READERS: usize = 4;
 const ERA_PERIOD: Duration = Duration::from_millis(200);
 /// How old a status may be that is given to an operator, and to the [`crate::Monitor`].
 const FRESH_STATUS: Duration = Duration::from_millis(50);
 const MONITOR_STATUS: Duration = Duration::from_secs(1);
-
-/// A lease outlasts this run's last confirmation by at most its own length and this much, and a new
-/// run waits this long before `Control` starts its own wait of one lease. So all leases of an
-/// earlier run have ended by the time that its successor says so.
-const GRACE: Duration = Duration::from_millis(100);
 
 /// Input from the other thread.
 pub enum Event {
@@ -65,10 +66,24 @@ pub enum Event {
     Place(ShardId, Placement, oneshot::Sender<Option<Shard>>),
 }
 
-/// Stops the desk when it is dropped.
+/// Stops a thread when it is dropped.
 pub struct Running {
     stop: Option<oneshot::Sender<()>>,
     thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Running {
+    /// Gives the work a thread and a runtime of its own.
+    fn start(name: &str, work: impl Future + Send + 'static) -> io::Result<(Self, Handle)> {
+        let (stop, stopped) = oneshot::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            runtime.block_on(futures_util::future::select(stopped, Box::pin(work)));
+            runtime.shutdown_background();
+        })?;
+        Ok((Self { stop: Some(stop), thread: Some(thread) }, handle))
+    }
 }
 
 impl Drop for Running {
@@ -85,21 +100,27 @@ pub fn start(
     state: State,
     events: mpsc::Receiver<Event>,
 ) -> io::Result<Running> {
-    let (stop, stopped) = oneshot::channel();
+    let (granting, runtime) = Running::start("hotshard-leases", std::future::pending::<()>())?;
     let work = async move {
+        // No lease is granted once the desk has ended, whatever has ended it.
+        let _granting = granting;
         sleep(GRACE).await;
         let seed =
             Seed { id: shared.roster.id, voters: shared.roster.voters(), random: rand::random() };
         let (proposals, proposed) = mpsc::channel(QUEUE);
-        let (inbox, messages) = mpsc::channel(QUEUE);
+        let (inbox, messages) = mpsc::channel(MESSAGES);
         tokio::spawn(proposer::propose_all(raft, proposed, shared.monitor.clone()));
+        let configured = config.servers.clone();
+        let control = Control::new(seed, config, state, clock::now());
+        let counter =
+            Counter { runtime, grantor: control.grantor(), shared: shared.clone(), inbox };
         let desk = Desk {
-            configured: config.servers.clone(),
-            control: Control::new(seed, config, state, clock::now()),
+            configured,
+            control,
             shared,
             links: BTreeMap::new(),
             next_link: 0,
-            inbox,
+            counter: Arc::new(counter),
             proposals,
             probes: JoinSet::new(),
             status_at: Moment::default(),
@@ -108,17 +129,8 @@ pub fn start(
         };
         desk.work(events, messages).await;
     };
-    let thread = thread::Builder::new().name("hotshard-desk".into()).spawn(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.expect("a second runtime can be built like the first");
-        runtime.block_on(futures_util::future::select(stopped, Box::pin(work)));
-        runtime.shutdown_background();
-    })?;
-    Ok(Running { stop: Some(stop), thread: Some(thread) })
+    Ok(Running::start("hotshard-desk", work)?.0)
 }
-
-/// A node's message, or with `None` the end of its link.
-type Received = (LinkId, Option<ToCoordinator>);
 
 struct Desk {
     control: Control,
@@ -127,7 +139,7 @@ struct Desk {
     shared: Arc<Shared>,
     links: BTreeMap<LinkId, NodeLink>,
     next_link: u64,
-    inbox: mpsc::Sender<Received>,
+    counter: Arc<Counter>,
     proposals: mpsc::Sender<Command>,
     probes: JoinSet<(Probe, Probed)>,
     status_at: Moment,
@@ -140,7 +152,7 @@ impl Desk {
     async fn work(
         mut self,
         mut events: mpsc::Receiver<Event>,
-        mut messages: mpsc::Receiver<Received>,
+        mut messages: mpsc::Receiver<(LinkId, Received)>,
     ) {
         let (mut event_batch, mut message_batch) = (Vec::new(), Vec::new());
         let mut outputs = Vec::new();
@@ -152,11 +164,11 @@ impl Desk {
             self.control.set_sync_time(sync.saturating_sub(self.shared.roster.round_trip()));
             let due = self.control.poll(now, &mut outputs);
             let doubt = era::doubt(&self.shared, now.moment);
-            outputs.drain(..).for_each(|output| self.carry_out(output, doubt, now));
+            outputs.drain(..).for_each(|output| self.carry_out(output, doubt));
             self.refresh_status(MONITOR_STATUS, now);
             tokio::select! {
                 _ = events.recv_many(&mut event_batch, BATCH) => {}
-                _ = messages.recv_many(&mut message_batch, BATCH) => {}
+                _ = messages.recv_many(&mut message_batch, MESSAGES) => {}
                 Some(Ok((probe, result))) = self.probes.join_next() => {
                     self.control.probed(probe, result, clock::now());
                 }
@@ -200,7 +212,7 @@ impl Desk {
             Event::Node(stream, place) => {
                 self.next_link += 1;
                 let id = LinkId(self.next_link);
-                self.links.insert(id, NodeLink::start(id, stream, place, self.inbox.clone()));
+                self.links.insert(id, NodeLink::start(id, stream, place, &self.counter));
                 self.shared.monitor.edit().health.node_links = self.links.len() as u64;
             }
             Event::Status(reply) => {
@@ -224,8 +236,13 @@ impl Desk {
         }
     }
 
-    fn receive(&mut self, id: LinkId, message: Option<ToCoordinator>, now: Now) {
+    fn receive(&mut self, id: LinkId, received: Received, now: Now) {
         let Some(link) = self.links.get_mut(&id) else { return };
+        let message = match received {
+            Received::Frame(body) => postcard::from_bytes(&body).ok(),
+            Received::End => None,
+            Received::Refused => return self.close(id),
+        };
         let Some(message) = message else {
             self.control.ended(id, now);
             return self.close(id);
@@ -242,7 +259,7 @@ impl Desk {
             ToCoordinator::Join(..) if era::doubt(&self.shared, now.moment).is_some() => return,
             _ => {}
         }
-        self.control.received(id, message, now);
+        self.control.received_but_for_grant(id, message, now);
     }
 
     /// Has a few nodes, in turn, visit the pool for this coordinator.
@@ -265,33 +282,14 @@ impl Desk {
         self.shared.monitor.edit().health.node_links = self.links.len() as u64;
     }
 
-    /// Answers a renewal while in doubt. If that lasts, the node must dial again, since this coordinator's
-    /// address may by now lead to its successor.
-    fn refuse(&mut self, id: LinkId, grant: Grant, now: Moment) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        if now - *link.refused.get_or_insert(now) > LONGEST_REFUSAL {
-            return self.close(id);
-        }
-        self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
-    }
-
     /// A coordinator in doubt may have a map that has forked, so no node hears of that. Unless it is known
     /// to be outdated it still tends the servers, since adding one may be its only way to reach the pool.
-    fn carry_out(&mut self, output: Output, doubt: Option<Doubt>, now: Now) {
+    fn carry_out(&mut self, output: Output, doubt: Option<Doubt>) {
         match output {
-            Output::Send(id, ToNode::Grant(grant)) if doubt.is_some() => {
-                self.refuse(id, grant, now.moment)
-            }
+            // Only renewals earn leases, so this one just says who leads.
+            Output::Send(_, ToNode::Grant(_)) if doubt.is_some() => {}
             Output::Send(id, _) if doubt.is_some() => self.close(id),
             _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind)) => {}
-            Output::Send(id, ToNode::Grant(grant)) => {
-                self.links.entry(id).and_modify(|link| link.refused = None);
-                let mut grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
-                grant.lease_from.take_if(|_| !era::may_grant(&self.shared, now.moment));
-                self.shared.monitor.edit().counters.leases_granted +=
-                    u64::from(grant.lease_from.is_some());
-                self.send(id, &ToNode::Grant(grant));
-            }
             Output::Send(id, message) => self.send(id, &message),
             Output::Propose(command) => drop(self.proposals.try_send(command)),
             Output::Gossip(gossip) => self.shared.roster.spread(gossip),
@@ -308,8 +306,7 @@ impl Desk {
 
     fn send(&mut self, id: LinkId, message: &ToNode) {
         if self.links.get(&id).is_some_and(|link| !link.send(message)) {
-            tracing::warn!(link = id.0, "closing the link of a node that does not read it");
-            self.shared.monitor.edit().counters.slow_links_closed += 1;
+            node_link::note_slow_link(id, &self.shared);
             self.close(id);
         }
     }
@@ -338,41 +335,5 @@ impl Desk {
             let status = Arc::new(self.control.status(now));
             self.shared.monitor.edit().status = status;
         }
-    }
-}
-
-/// Backdates a lease by the time for which this run may have been replaced without knowing it.
-fn cap(grant: Grant, unconfirmed_for: Duration) -> Grant {
-    let doubt = unconfirmed_for.saturating_sub(GRACE);
-    let lease_from = grant.lease_from.filter(|_| doubt < hotshard_format::time::LEASE);
-    let backdate = |from: Moment| from.0.checked_sub(doubt.as_nanos() as u64).map(Moment);
-    Grant { lease_from: lease_from.and_then(backdate), ..grant }
-}
-
-#[cfg(test)]
-mod tests {
-    use hotshard_format::time::UnixMillis;
-
-    use super::*;
-
-    #[test]
-    fn a_lease_starts_no_later_than_the_grace_after_the_last_confirmation() {
-        let at = |millis| Moment(0) + Duration::from_millis(millis);
-        let grant = Grant {
-            lease_from: Some(at(10_000)),
-            coordinator: 0,
-            voters: 3,
-            leading: false,
-            cluster: 1,
-            wall: UnixMillis(0),
-            clock: at(0),
-            started: at(0),
-        };
-        let capped = |millis| cap(grant, Duration::from_millis(millis)).lease_from;
-        assert_eq!(
-            [0, 100, 250, 600].map(capped),
-            [Some(at(10_000)), Some(at(10_000)), Some(at(9850)), None]
-        );
-        assert_eq!(cap(grant, Duration::MAX).lease_from, None);
     }
 }

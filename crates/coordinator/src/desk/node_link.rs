@@ -1,24 +1,49 @@
-//! One node's link: a task that reads and writes it, and a bounded queue of what is to be sent.
+//! One node's link: a task that reads and writes it and answers its renewals, and a bounded queue of what is to be sent.
 
 use std::io;
 use std::sync::Arc;
 
-use hotshard_control::{LINK_SILENCE, LinkId};
+use hotshard_control::{Grantor, LINK_SILENCE, LinkId};
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
-use hotshard_map::ToNode;
+use hotshard_link::clock;
+use hotshard_map::{ToCoordinator, ToNode};
 use hotshard_wire::frame;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
 
-use super::Received;
-use crate::connection::{framed, read_message, within};
+use super::vetting::Vetting;
+use crate::connection::{framed, read_frame, within};
+use crate::shared::Shared;
 
 /// What may wait to be sent, not counting the largest message, which can be a whole map.
 const BACKLOG_BYTES: usize = 4 << 20;
+
+/// A longer frame is no renewal, and only the desk decodes it.
+const RENEWAL_BYTES: usize = 256;
+
+/// What the links' tasks have in common.
+pub struct Counter {
+    /// That of their thread.
+    pub runtime: Handle,
+    pub grantor: Grantor,
+    pub shared: Arc<Shared>,
+    pub inbox: mpsc::Sender<(LinkId, Received)>,
+}
+
+/// What a link's task tells the desk.
+pub enum Received {
+    /// A renewal has had its answer.
+    Frame(Vec<u8>),
+    /// The node has closed the link, or has long been silent.
+    End,
+    /// This end has closed it.
+    Refused,
+}
 
 /// Dropping it closes the link.
 pub struct NodeLink {
@@ -26,8 +51,6 @@ pub struct NodeLink {
     pub member: Option<Incarnation>,
     pub cluster: u64,
     pub asked_for_era: Option<Moment>,
-    /// Since when every renewal has been refused because the coordinator is in doubt.
-    pub refused: Option<Moment>,
     outbox: Arc<Outbox>,
     task: AbortHandle,
 }
@@ -49,35 +72,36 @@ impl NodeLink {
         id: LinkId,
         stream: std::net::TcpStream,
         place: OwnedSemaphorePermit,
-        inbox: mpsc::Sender<Received>,
+        counter: &Arc<Counter>,
     ) -> Self {
         let outbox = Arc::new(Outbox::default());
-        let source = outbox.clone();
-        let task = tokio::spawn(async move {
+        let (source, own) = (outbox.clone(), counter.clone());
+        let task = counter.runtime.spawn(async move {
             let _place = place;
-            if let Err(error) = exchange(id, stream, &source, &inbox).await {
+            let end = exchange(id, stream, &source, &own).await.map(|()| Received::Refused);
+            let end = end.unwrap_or_else(|error| {
                 tracing::debug!(link = id.0, %error, "a node's link ended");
-            }
-            inbox.send((id, None)).await.ok();
+                Received::End
+            });
+            own.inbox.send((id, end)).await.ok();
         });
-        Self {
-            member: None,
-            cluster: 0,
-            asked_for_era: None,
-            refused: None,
-            outbox,
-            task: task.abort_handle(),
-        }
+        Self { member: None, cluster: 0, asked_for_era: None, outbox, task: task.abort_handle() }
     }
 
     /// Returns false if the node is too far behind.
     #[must_use]
     pub fn send(&self, message: &ToNode) -> bool {
+        self.outbox.send(message)
+    }
+}
+
+impl Outbox {
+    fn send(&self, message: &ToNode) -> bool {
         let frame = framed(message);
-        let mut waiting = self.outbox.waiting.lock();
+        let mut waiting = self.waiting.lock();
         waiting.largest = waiting.largest.max(frame.len());
         waiting.frames.extend_from_slice(&frame);
-        self.outbox.filled.notify_one();
+        self.filled.notify_one();
         waiting.frames.len() - waiting.largest <= BACKLOG_BYTES
     }
 }
@@ -88,20 +112,35 @@ impl Drop for NodeLink {
     }
 }
 
+/// Returns with no error when this end gives the link up.
 async fn exchange(
     id: LinkId,
     stream: std::net::TcpStream,
     outbox: &Outbox,
-    inbox: &mpsc::Sender<Received>,
+    Counter { grantor, shared, inbox, .. }: &Counter,
 ) -> io::Result<()> {
     let mut stream = TcpStream::from_std(stream)?;
     let (reader, mut writer) = stream.split();
     let mut reader = BufReader::new(reader);
     let reading = async {
+        let mut vetting = Vetting::default();
         loop {
-            let message =
-                within(LINK_SILENCE, read_message(&mut reader, frame::MAX_CONTROL_BODY)).await?;
-            inbox.send((id, Some(message))).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+            let body =
+                within(LINK_SILENCE, read_frame(&mut reader, frame::MAX_CONTROL_BODY)).await?;
+            if body.len() <= RENEWAL_BYTES
+                && let Ok(ToCoordinator::Renew(renewal)) = postcard::from_bytes(&body)
+            {
+                let now = clock::now();
+                let Some(grant) = vetting.vet(grantor.answer(&renewal, now), shared, now.moment)
+                else {
+                    return Ok(());
+                };
+                if !outbox.send(&ToNode::Grant(grant)) {
+                    note_slow_link(id, shared);
+                    return Ok(());
+                }
+            }
+            inbox.send((id, Received::Frame(body))).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
     };
     let writing = async {
@@ -115,4 +154,9 @@ async fn exchange(
         ended = reading => ended,
         ended = writing => ended,
     }
+}
+
+pub fn note_slow_link(id: LinkId, shared: &Shared) {
+    tracing::warn!(link = id.0, "closing the link of a node that does not read it");
+    shared.monitor.edit().counters.slow_links_closed += 1;
 }
