@@ -55,6 +55,12 @@ pub trait Host {
 
     fn reach(&self, server: ServerId) -> Reach;
 
+    /// Whether the member's budget for extra traffic has anything left.
+    fn may_hedge(&self) -> bool;
+
+    /// Takes from that budget for reads that are made again, with results of these bytes.
+    fn charge_repeat(&self, reads: usize, bytes: usize);
+
     /// The bytes of results that may be on their way.
     fn window(&self) -> usize;
 

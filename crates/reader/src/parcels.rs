@@ -25,8 +25,6 @@ const FULL: usize = 128 << 10;
 const AHEAD: usize = 128;
 /// The emptied parcels that are kept for their memory.
 const SPARE: usize = 64;
-/// One byte in this many may be read again because its server is stuck, and this many may run ahead of that.
-const REPEATS: (usize, usize) = (32, 1 << 20);
 
 /// Names a parcel, for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -145,8 +143,6 @@ pub(crate) struct Parcels {
     last: ParcelId,
     /// Of the results of all that is gathered or sent.
     pub bytes: usize,
-    /// The bytes that must come before all reads that were made again are paid for.
-    debt: usize,
     spare: Vec<Parcel>,
 }
 
@@ -337,7 +333,6 @@ impl Parcels {
     pub fn take(&mut self, id: ParcelId) -> Option<(Source, Parcel)> {
         let Sent { to, parcel, .. } = self.sent.remove(&id)?;
         self.bytes -= parcel.bytes;
-        self.debt = self.debt.saturating_sub(parcel.bytes);
         Some((to, parcel))
     }
 
@@ -363,14 +358,12 @@ impl Parcels {
             let gives_up = match *to {
                 Source::Owner(_) => host.looked() - *at >= patience,
                 Source::Server(server) => match host.reach(server) {
-                    Reach::Stuck if !*was_last_resort && self.debt < REPEATS.0 * REPEATS.1 => {
-                        self.debt += REPEATS.0 * parcel.bytes;
-                        true
-                    }
+                    Reach::Stuck => !*was_last_resort && host.may_hedge(),
                     reach => reach == Reach::Gone,
                 },
             };
             if gives_up {
+                host.charge_repeat(parcel.wants.len(), parcel.bytes);
                 lost.append(&mut parcel.wants);
             }
         }

@@ -23,6 +23,7 @@
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
 mod agenda;
+mod budget;
 pub mod coordinators;
 mod datagram_path;
 mod detour;

@@ -341,6 +341,19 @@ fn reads_go_elsewhere_once_their_server_is_stuck() {
 }
 
 #[test]
+fn reads_wait_for_a_stuck_server_while_the_budget_is_spent() {
+    let mut pool = pool(START);
+    (pool.silent, pool.is_budget_spent) = (Some(ServerId(0)), true);
+    let stop = |pool: &mut Pool, trips| {
+        pool.stuck = pool.silent.filter(|_| trips >= 3);
+        pool.is_budget_spent = trips < 10;
+    };
+    let (answers, trips) = shown(pool.look_up(&["a", "b", "c"], stop));
+    assert_eq!(answers, ["value", "value", "absent"]);
+    assert!(trips > 10, "{trips}");
+}
+
+#[test]
 fn a_deadline_takes_back_the_answers_that_no_circle_has_borne_out() {
     let mut pool = pool(START);
     pool.silent = Some(ServerId(2));

@@ -37,6 +37,7 @@ pub struct Pool {
     pub is_leased: bool,
     /// It answers nothing, and the host knows.
     pub stuck: Option<ServerId>,
+    pub is_budget_spent: bool,
     /// It answers nothing, and the host does not know.
     pub silent: Option<ServerId>,
     pub missed: Duration,
@@ -291,6 +292,12 @@ impl Host for Pool {
     fn reach(&self, server: ServerId) -> Reach {
         if self.stuck == Some(server) { Reach::Stuck } else { Reach::Prompt }
     }
+
+    fn may_hedge(&self) -> bool {
+        !self.is_budget_spent
+    }
+
+    fn charge_repeat(&self, _: usize, _: usize) {}
 
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
         self.verbs += reads.len();

@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use super::*;
+use crate::channel::dial::Links;
 use crate::context::purpose::Purpose;
 
 impl Pool<Purpose> {
@@ -65,4 +68,27 @@ fn distant_links_are_congested_only_once_they_have_queues() {
         }
         assert_eq!(pool.is_congested(at(1000)), queue > 25, "{least} ms and a queue of {queue}");
     }
+}
+
+#[test]
+fn a_silence_is_judged_by_the_links_own_round_trips() {
+    let verdicts = |every_tenth| {
+        let (mut pool, id, mut now) = (Pool::<Purpose>::default(), ServerId(0), Moment(0));
+        pool.add_healthy(id);
+        let server = &mut pool.servers[0];
+        for nth in 1..=1009 {
+            server.push(&[Verb::Read { offset: 0, length: 8 }], Purpose::Nothing);
+            server.depart(now);
+            if nth < 1009 {
+                now = now + Duration::from_millis(if nth % 10 == 0 { every_tenth } else { 1 });
+                server.answered(now);
+            }
+        }
+        server.slow = true;
+        [6, 20, 100]
+            .map(|it| now + Duration::from_millis(it))
+            .map(|at| (pool.is_stuck(id, at), pool.is_gone(id, at)))
+    };
+    assert_eq!(verdicts(1), [(true, false), (true, true), (true, true)]);
+    assert_eq!(verdicts(12), [(false, false), (true, false), (true, true)]);
 }

@@ -40,7 +40,7 @@ use crate::channel::window::Window;
 use crate::clocks::cutoff::Dates;
 use crate::context::Context;
 use crate::context::purpose::Purpose;
-use crate::pace::{Every, Pace};
+use crate::pace::Every;
 use crate::steward::log::changes::Changes;
 use crate::steward::log::footers::Footing;
 use crate::steward::log::growth::Growth;
@@ -53,10 +53,6 @@ const BATCH_BYTES: usize = 128 << 10;
 /// The most that an entry for a missed change takes in a batch.
 const MISSED_BYTES: usize = 56;
 
-/// A second append wastes space and may slow the next pair in turn, so hedges are limited to this
-/// many bytes a second, and may draw this far on the future.
-const HEDGE_RATE: u64 = 1 << 20;
-const HEDGE_AHEAD: Duration = Duration::from_secs(1);
 const TRIM_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -132,7 +128,6 @@ pub struct Log {
     /// The bytes of all batches so far.
     logged: u64,
     trimming: Every,
-    hedging: Pace,
     growth: Growth,
     feeder: feed::Feeder,
     /// Paces the proposals that stand in for the deletes of expired keys while it has no room.
@@ -302,7 +297,7 @@ impl Log {
             let hedge = closed.address.is_some();
             let is_late =
                 || closed.awaited.iter().any(|&server| ctx.pool.is_worth_leaving(server, ctx.now));
-            if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
+            if hedge && !is_late() {
                 continue;
             }
             pauses |= !hedge && ctx.now < closed.retry_at;
@@ -318,7 +313,7 @@ impl Log {
             };
             if hedge {
                 ctx.counters.hedges += 1;
-                self.hedging.spend(ctx.last_pool_round, closed.length as u64, HEDGE_RATE);
+                ctx.pool.budget.charge(replicas.len(), replicas.len() * closed.length);
             }
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
             if closed.stream == Stream::Feed {

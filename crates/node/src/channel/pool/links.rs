@@ -1,0 +1,110 @@
+//! Keeps a link open to each memory server of the map.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+use hotshard_map::Map;
+use hotshard_wire::verb::{self, Verb};
+use hotshard_wire::{Identity, Role, handshake};
+
+use super::{Pool, Server, Token};
+use crate::channel::dial::Links;
+use crate::{Io, LinkId};
+
+/// An idle link carries a read of the fence word this often.
+const HEARTBEAT: Duration = Duration::from_millis(80);
+/// The reads in a connection's first frame. Each is as long as its result.
+const OPENING_READS: usize = handshake::PADDING / verb::HEAD;
+
+impl<T: Token> Pool<T> {
+    /// Follows the map's servers. The link to one that went down is dropped, so that nothing goes
+    /// on waiting for it.
+    pub fn follow(&mut self, map: &Map, now: Moment, links: &mut Links) {
+        for at in (0..self.servers.len()).rev() {
+            let row = map.servers.get(&self.servers[at].id);
+            let up = row.is_some_and(|row| row.up);
+            // One that was reported while it was down must answer before it counts as regained.
+            if let server @ Server { up: false, ready: false, .. } = &mut self.servers[at] {
+                server.heard = Moment::default();
+            }
+            if std::mem::replace(&mut self.servers[at].up, up) && !up || row.is_none() {
+                self.close(at, now, links);
+            }
+            if row.is_none() {
+                self.servers.remove(at);
+            }
+        }
+        for (&id, row) in &map.servers {
+            if self.position(id).is_none() {
+                let mut server = Server::new(id, now);
+                server.up = row.up;
+                self.servers.push(server);
+            }
+        }
+        self.servers.iter_mut().for_each(|server| server.version = map.version);
+    }
+
+    #[inline]
+    pub fn find(&self, link: LinkId) -> Option<usize> {
+        self.servers.iter().position(|server| server.dial.is(link))
+    }
+
+    /// A new connection carries nothing until the fence word has been read on it. That frame and its
+    /// reply are long, since a path may drop only long packets.
+    pub fn opened(
+        &mut self,
+        at: usize,
+        link: LinkId,
+        remote: Identity,
+        map: &Map,
+        now: Moment,
+        links: &mut Links,
+    ) {
+        let expected = map.servers[&self.servers[at].id].incarnation;
+        if remote.role != Role::MemoryServer || remote.incarnation != expected {
+            return self.close(at, now, links);
+        }
+        self.servers[at].dial.opened(link, links);
+        let mut reads = vec![Verb::Read { offset: 0, length: verb::HEAD as u32 }; OPENING_READS];
+        reads[0] = self.fence_read();
+        self.servers[at].push(&reads, T::HEARTBEAT);
+    }
+
+    pub fn close(&mut self, at: usize, now: Moment, links: &mut Links) {
+        let server = &mut self.servers[at];
+        server.dial.close(now, links);
+        if server.ready {
+            self.broken.push((server.id, server.abandon(now).collect()));
+        } else {
+            server.abandon(now).for_each(drop);
+        }
+    }
+
+    /// Closes every link, and returns all tokens that have not come back.
+    pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<T> {
+        (0..self.servers.len()).for_each(|at| self.close(at, now, links));
+        self.broken.drain(..).flat_map(|(_, tokens)| tokens).collect()
+    }
+
+    /// Dials, and gives an idle link something to carry.
+    pub fn maintain(
+        &mut self,
+        map: &Map,
+        now: Moment,
+        local: Identity,
+        links: &mut Links,
+        io: &mut impl Io,
+    ) {
+        let heartbeat = self.fence_read();
+        for server in &mut self.servers {
+            if server.dial.open().is_none() {
+                server.dial.poll(now, &map.servers[&server.id].address, local, links, io);
+                continue;
+            }
+            let idle = server.sent.is_empty() && now - server.last_sent >= HEARTBEAT;
+            if idle && server.open.is_empty() {
+                server.push(&[heartbeat], T::HEARTBEAT);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! How full the links are, and how long their queues.
+
+use std::time::Duration;
+
+use hotshard_format::MAX_VALUE;
+use hotshard_format::ids::ServerId;
+use hotshard_format::time::Moment;
+
+use super::health::SILENT;
+use super::server::LEAST_WINDOW;
+use super::{Pool, Server, Token};
+
+/// One record of this size fills the smallest window of a link, so a bound for each link is too loose.
+pub const BULKY: u32 = 128 << 10;
+/// Queues this long have taken all of an auction's time.
+const SATURATED: Duration = Duration::from_millis(10);
+
+impl<T: Token> Pool<T> {
+    /// Whether the server is ready, and owes under half of what it may be asked for.
+    pub fn is_half_empty(&self, id: ServerId) -> bool {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.is_some_and(|it| it.ready && it.short_of_half() > 0)
+    }
+
+    /// The bytes that the reader may ask a server for. It fills only half of a link that has a queue, since
+    /// full links hold back the origin's jobs and the reads that writes need.
+    pub fn room(&self, id: ServerId) -> usize {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.filter(|it| it.queueing() >= SATURATED / 2).map_or(usize::MAX, Server::short_of_half)
+    }
+
+    /// Whether new lookups should wait. One full link is no reason, since the other replicas can be
+    /// read, and neither is a server that has stopped.
+    pub fn is_congested(&self, now: Moment) -> bool {
+        let congested = |server: &&Server<T>| server.is_full(1) && server.waited(now) < SILENT;
+        self.servers.iter().filter(congested).count() >= 2
+    }
+
+    /// By how much round trips lately exceed the shortest, on average over the prompt servers.
+    pub fn queueing(&self) -> Duration {
+        let healthy = self.servers.iter().filter(|server| server.is_prompt());
+        let (sum, count) = healthy
+            .fold((Duration::ZERO, 0), |(sum, count), server| (sum + server.queueing(), count + 1));
+        sum / count.max(1)
+    }
+
+    pub fn has_long_queues(&self) -> bool {
+        self.queueing() >= SATURATED
+    }
+
+    /// The [queueing](Self::queueing) at one server.
+    pub fn queueing_at(&self, id: ServerId) -> Duration {
+        self.position(id).map_or(Duration::ZERO, |at| self.servers[at].queueing())
+    }
+
+    /// Among the servers that are not late and have not stopped: the round trip of the farthest with no queue,
+    /// and the age of the oldest frame that has no answer.
+    pub fn waits(&self, now: Moment) -> (Duration, Duration) {
+        let usual = self
+            .servers
+            .iter()
+            .filter(|it| it.ready && !it.late && !(it.slow && it.has_stopped(now)));
+        usual.map(|it| it.waits(now)).fold(Default::default(), |a, b| (b.0.max(a.0), b.1.max(a.1)))
+    }
+
+    /// The longest that frames have kept standing in the queue of a server that is in use.
+    #[inline]
+    pub fn backlog(&self) -> Duration {
+        let ready = self.servers.iter().filter(|server| server.ready && server.up);
+        ready.map(|server| server.backlog.standing()).max().unwrap_or_default()
+    }
+
+    /// The bytes of large reads or of pages that may be on their way: what the links lately brought in 50 ms.
+    #[inline]
+    pub fn bulk_window(&self) -> usize {
+        let ready = self.servers.iter().filter(|server| server.ready);
+        2 * ready.map(|server| server.replies.size(LEAST_WINDOW)).sum::<usize>().max(LEAST_WINDOW)
+    }
+
+    /// Whether a bulky record must wait. Lookups overstep their window by one record at most, so they
+    /// cannot keep other readers out, and neither can a server that has stopped.
+    #[inline]
+    pub(super) fn lacks_room_for(&self, length: u32) -> bool {
+        let owed = self.servers.iter().filter(|it| !it.silent).map(|it| it.replies.in_flight());
+        length >= BULKY && owed.sum::<usize>() >= self.bulk_window() + MAX_VALUE
+    }
+}
