@@ -191,11 +191,12 @@ impl Links {
         });
         let mut address = address.transpose()?;
         link.connection.flush()?;
-        link.connection.read()?;
+        let mut is_partial = link.connection.read()? > 0 && link.connection.is_established();
         // Leases depend on this being read after the bytes arrived.
         let now = clock::now();
         self.socket_time += now.moment - began;
         while let Some(input) = link.connection.receive()? {
+            is_partial = false;
             let is_peer = matches!(input, Input::Established(remote) if remote.role == Role::Node);
             match (input, link.id) {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
@@ -218,6 +219,7 @@ impl Links {
                 node.allow_datagrams(id, Datagrams::<LinkId>::longest_body(mtu));
             }
         }
+        link.id.filter(|_| is_partial).into_iter().for_each(|id| node.progressed(id, now));
         Ok(())
     }
 

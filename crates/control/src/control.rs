@@ -211,6 +211,7 @@ impl Control {
     /// Says that the node has closed a link, or has been silent on it for [`LINK_SILENCE`](crate::LINK_SILENCE).
     pub fn ended(&mut self, link: LinkId, now: Now) {
         self.shared.roll.closed(link, now.moment);
+        self.shared.leases.closed(link);
         self.closed(link);
     }
 

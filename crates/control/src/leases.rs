@@ -10,7 +10,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment};
-use hotshard_map::{Map, Renewal, SUSPECT};
+use hotshard_map::{MOST_GRACE, Map, Renewal, SUSPECT};
 
 use crate::clock::{Awake, Streak};
 use crate::leader::group::Standing;
@@ -29,6 +29,8 @@ struct Holder {
     renewed: Option<Awake>,
     /// Its silence counts from here.
     silent_from: Awake,
+    /// The link of its last renewal, and the grace that it asked for there.
+    grace: (LinkId, Duration),
     settled: MapVersion,
     has_seen: MapVersion,
     /// The other coordinators whose last grant to it has run out.
@@ -92,6 +94,7 @@ impl Leases {
             self.holders.entry(*id).or_insert_with(|| Holder {
                 renewed: None,
                 silent_from: awake + FIRST_RENEWAL,
+                grace: (LinkId(0), Duration::ZERO),
                 settled: MapVersion(0),
                 has_seen: MapVersion(0),
                 expired_at: BTreeSet::new(),
@@ -130,8 +133,20 @@ impl Leases {
         let Some(holder) = self.holders.get_mut(&id) else { return };
         holder.silent_from = holder.renewed.map_or(worked, |_| holder.silent_from.max(worked));
         holder.renewed = holder.renewed.max(Some(worked));
+        holder.grace = (link, renewal.grace.min(MOST_GRACE));
         holder.settled = holder.settled.max(renewal.settled);
         holder.has_seen = holder.has_seen.max(renewal.have);
+    }
+
+    /// A process that ends has its links closed, so lost packets do not explain that silence.
+    pub fn closed(&mut self, link: LinkId) {
+        let holders = self.holders.values_mut().filter(|it| it.grace.0 == link);
+        holders.for_each(|holder| holder.grace.1 = Duration::ZERO);
+    }
+
+    /// How much longer than usual a member's links may be silent.
+    pub fn grace(&self, id: Incarnation) -> Duration {
+        self.holders.get(&id).map_or(Duration::ZERO, |holder| holder.grace.1)
     }
 
     pub fn gossip(&mut self, gossip: Gossip, map: &Map, awake: Awake) {
@@ -202,16 +217,14 @@ impl Leases {
         } else {
             RECENT
         };
-        self.silent_for(limit, awake).collect()
-    }
-
-    fn silent_for(&self, limit: Duration, awake: Awake) -> impl Iterator<Item = Incarnation> {
-        let silent = self.holders.iter().filter(move |(_, it)| awake - it.silent_from >= limit);
-        silent.map(|(id, _)| *id)
+        let limit = |it: &Holder| limit.max(LEASE.min(limit) + it.grace.1);
+        let quiet = self.holders.iter().filter(|(_, it)| awake - it.silent_from >= limit(it));
+        quiet.map(|(id, _)| *id).collect()
     }
 
     fn most_are_silent(&self, awake: Awake) -> bool {
-        self.silent_for(RECENT, awake).count() * 2 > self.holders.len()
+        let silent = self.holders.values().filter(|it| awake - it.silent_from >= RECENT);
+        silent.count() * 2 > self.holders.len()
     }
 
     pub fn majority(&self) -> usize {

@@ -34,8 +34,8 @@ pub use harm::{Harm, Harms};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
-    Advice, Errand, Grant, HotKey, LastIndex, PING, PoolLink, REDIAL_AFTER, Reach, Renewal, Report,
-    SUSPECT, ShardLoad, StampWords, Survey, ToCoordinator, ToNode,
+    Advice, Errand, Grant, HotKey, LastIndex, MOST_GRACE, PING, PoolLink, REDIAL_AFTER, Reach,
+    Renewal, Report, SUSPECT, ShardLoad, StampWords, Survey, ToCoordinator, ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};

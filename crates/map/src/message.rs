@@ -14,6 +14,9 @@ use crate::{Applicant, Counters, Deltas, PackedMap, Placement, Proposal};
 pub const PING: Duration = Duration::from_millis(200);
 /// A link that has carried nothing for this long may be cut. It has missed a ping, or four renewals.
 pub const SUSPECT: Duration = PING.saturating_mul(2);
+/// The most that any limit on silence is raised for a node whose links lose packets. It takes each past two of TCP's
+/// time-outs in a row, and leaves a failover within 2 s.
+pub const MOST_GRACE: Duration = Duration::from_millis(600);
 /// A node closes its link to a coordinator after this much silence, and dials again.
 pub const REDIAL_AFTER: Duration = Duration::from_secs(2);
 
@@ -56,6 +59,8 @@ pub struct Renewal {
     /// How long the node has waited for this coordinator to answer, beyond what its own stalls
     /// explain. It shows a link that works only one way.
     pub unanswered: Duration,
+    /// How much longer than usual its links may be silent, since they have lately lost packets.
+    pub grace: Duration,
     /// The [`Grant::clock`] of the last grant on this link. It shows that the node ran after that time,
     /// however long this message has lain unread.
     pub echo: Moment,
@@ -64,7 +69,7 @@ pub struct Renewal {
 impl Renewal {
     /// Whether no answers get through, so that it earns no lease.
     pub fn is_one_way(&self) -> bool {
-        self.unanswered >= LEASE
+        self.unanswered >= LEASE + self.grace.min(MOST_GRACE)
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Packet {
     Frame(Vec<u8>),
     /// It travels beside the stream.
     Datagram(Vec<u8>),
+    /// Bytes have come that do not end a frame.
+    Progress,
     Closed,
 }
 
@@ -37,7 +39,7 @@ impl Packet {
         match self {
             Self::Hello(_) | Self::Welcome(_) => handshake::PADDING as u64,
             Self::Frame(body) | Self::Datagram(body) => (frame::PREFIX + body.len()) as u64,
-            Self::Closed => 1,
+            Self::Progress | Self::Closed => 1,
         }
     }
 }

@@ -217,6 +217,7 @@ impl World {
                 process.node.received_datagram(link, &body, now);
             }
             (Packet::Frame(body), Some(link)) => process.node.received(link, &body, now),
+            (Packet::Progress, Some(link)) => process.node.progressed(link, now),
             (Packet::Closed, Some(link)) => {
                 process.unbind(link);
                 process.node.closed(link, now);

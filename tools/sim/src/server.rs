@@ -105,7 +105,9 @@ impl World {
                 self.send(socket, Packet::Frame(reply));
             }
             Packet::Closed => server.detach(socket),
-            Packet::Welcome(_) | Packet::Datagram(_) => unreachable!("a server got {packet:?}"),
+            Packet::Welcome(_) | Packet::Progress | Packet::Datagram(_) => {
+                unreachable!("a server got {packet:?}")
+            }
         }
     }
 

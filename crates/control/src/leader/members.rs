@@ -150,7 +150,7 @@ impl MemberWatch {
         let overdue = |id, limit| {
             let is_writing = view.group.reach(id).is_some_and(|reach| !reach.writing_to.is_empty());
             let first = view.ages.barriers.iter().find(|aged| aged.value > view.leases.settled(id));
-            let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
+            let limit = if is_writing { BACKLOGGED_AFTER } else { limit + view.leases.grace(id) };
             first.is_some_and(|aged| view.awake - aged.since > limit)
         };
         let late = members(view).filter(|id| overdue(*id, WEDGED_AFTER));

@@ -10,6 +10,7 @@ use hotshard_map::{Applicant, Grant, REDIAL_AFTER, Reach, Renewal, SUSPECT, ToCo
 use hotshard_wire::{Identity, frame};
 
 use crate::channel::dial::{Dial, Links};
+use crate::channel::liveness::Pulse;
 use crate::pace::Every;
 use crate::{Io, LinkId};
 
@@ -21,6 +22,8 @@ const REPEATS: (Duration, Duration) = (Duration::from_millis(125), LEASE.saturat
 struct Coordinator {
     address: String,
     dial: Dial,
+    pulse: Pulse,
+    /// When it last granted, or the link was opened.
     heard: Moment,
     /// When the oldest renewal since its last answer was sent.
     asked: Option<Moment>,
@@ -36,6 +39,10 @@ struct Coordinator {
 }
 
 impl Coordinator {
+    fn progressed(&mut self, now: Moment) {
+        self.pulse.hear(self.asked.unwrap_or(now), now);
+    }
+
     fn say(&mut self, message: &ToCoordinator) {
         let start = frame::begin(&mut self.out);
         append(message, &mut self.out);
@@ -125,10 +132,20 @@ impl Coordinators {
         self.all.iter_mut().for_each(|coordinator| coordinator.renewal.reset());
     }
 
+    /// Takes note that a part of a message has come, behind which a grant may wait.
+    pub fn progressed(&mut self, which: usize, now: Moment) {
+        self.all[which].progressed(now);
+    }
+
+    pub fn pulses(&mut self) -> impl Iterator<Item = &mut Pulse> {
+        self.all.iter_mut().map(|coordinator| &mut coordinator.pulse)
+    }
+
     /// Takes in a grant, and returns the end of the lease.
     pub fn granted(&mut self, which: usize, grant: Grant, now: Moment) -> Moment {
         let coordinator = &mut self.all[which];
         coordinator.dial.works();
+        coordinator.progressed(now);
         (coordinator.heard, coordinator.asked) = (now, None);
         (coordinator.leading, coordinator.echo) = (grant.leading, grant.clock);
         if let Some(from) = grant.lease_from.filter(|from| (self.joined..=now).contains(from)) {
@@ -229,7 +246,8 @@ impl Coordinators {
             }
             if coordinator.renewal.due(now, RENEWAL) {
                 // A node that is slow to attend to its links may have left the answer unread.
-                let unanswered = now - (*coordinator.asked.get_or_insert(now) + 2 * self.stall);
+                let silence = coordinator.pulse.silence(*coordinator.asked.get_or_insert(now), now);
+                let unanswered = silence.saturating_sub(2 * self.stall);
                 let renewal = Renewal { unanswered, echo: coordinator.echo, ..renewal };
                 coordinator.renewed = Some(renewal);
                 coordinator.say(&ToCoordinator::Renew(renewal));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use hotshard_format::time::{ASK_EVERY, Moment};
 use hotshard_map::{PING, SUSPECT};
 
+use super::liveness::Pulse;
 use super::session::{CONFIRM, Session};
 
 /// The time between pings on an idle link, for each member.
@@ -28,8 +29,8 @@ const _: () = {
 #[derive(Debug, Default)]
 pub struct Heartbeat {
     pinged: Moment,
-    /// When the link itself was last heard, and not a relay.
-    pub heard: Moment,
+    /// Of the link itself, and not a relay.
+    pub pulse: Pulse,
     /// Silence counts only from here, since the link was idle.
     excused_until: Moment,
 }
@@ -43,17 +44,25 @@ pub struct Watch {
 }
 
 impl Session {
+    /// Takes note that bytes have come on the link itself. The next are due within a ping.
+    #[inline]
+    pub fn hear(&mut self, now: Moment) {
+        let Heartbeat { pulse, excused_until, .. } = &mut self.heartbeat;
+        pulse.hear(pulse.heard.max(*excused_until) + ASK_EVERY, now);
+        self.last_heard = now;
+    }
+
     pub(super) fn is_missed(&self, now: Moment) -> bool {
-        now - self.heartbeat.heard.max(self.heartbeat.excused_until) >= MISSED
+        self.heartbeat.pulse.silence(self.heartbeat.excused_until, now) >= MISSED
     }
 
     pub(super) fn is_suspect(&self, now: Moment) -> bool {
-        now - self.heartbeat.heard.max(self.heartbeat.excused_until) >= SUSPECT
+        self.heartbeat.pulse.silence(self.heartbeat.excused_until, now) >= SUSPECT
     }
 
     /// Confirmations that come by a relay say nothing of the link.
     pub(super) fn silence_of_link(&self, now: Moment) -> Duration {
-        self.detour.via.map_or(self.silence(now), |_| now - self.heartbeat.heard)
+        self.detour.via.map_or(self.silence(now), |_| now - self.heartbeat.pulse.heard)
     }
 
     /// Pings if it is time to, and says whether it was.

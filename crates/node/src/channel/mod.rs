@@ -30,6 +30,7 @@ mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;
+pub mod liveness;
 pub mod missed_time;
 pub mod peers;
 pub mod pool;

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::channel::agenda::{Agenda, Times};
 use crate::channel::dial::Links;
 use crate::channel::heartbeat::Watch;
+use crate::channel::liveness::Pulse;
 use crate::channel::session::{CONFIRM, Peer, Session, Terms, Way};
 use crate::pace::Every;
 use crate::{Io, LinkId};
@@ -151,6 +152,11 @@ impl Peers {
             false if session.peer == self.me => Duration::ZERO,
             false => now - session.last_heard,
         }
+    }
+
+    pub fn pulses(&mut self) -> impl Iterator<Item = &mut Pulse> {
+        let others = self.by_seat.iter_mut().flatten().filter(|it| it.peer != self.me);
+        others.map(|session| &mut session.heartbeat.pulse)
     }
 
     /// The other members that have no link, or are not heard on it.

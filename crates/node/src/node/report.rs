@@ -87,6 +87,7 @@ impl Node {
             sent: ctx.now,
             have: ctx.map.version,
             settled: ctx.pool.settled(&ctx.map),
+            grace: self.health.grace(),
             ..Renewal::default()
         };
         if !ctx.is_member() {

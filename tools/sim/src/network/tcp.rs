@@ -8,12 +8,15 @@ use std::collections::VecDeque;
 
 use super::{Cargo, HEADERS};
 use crate::dice::{MILLI, Nanos, SECOND};
+use crate::host::Host;
 use crate::net::{Packet, SocketId};
 use crate::world::{Event, World};
 
 pub const LEAST_TIMEOUT: Nanos = 200 * MILLI;
 const FIRST_TIMEOUT: Nanos = SECOND;
 const FIRST_WINDOW: usize = 10;
+/// A node hears of a frame's progress no more often, which saves it turns.
+const BETWEEN_PARTS: Nanos = MILLI;
 const MOST_DOUBLINGS: u32 = 9;
 
 /// One sending of a segment.
@@ -56,6 +59,8 @@ pub struct Tcp {
     segments: VecDeque<Segment>,
     first: u64,
     given: usize,
+    /// When the receiver's process last got anything, and how many bytes had come by then.
+    told: (Nanos, u64),
     flying: usize,
     lost: usize,
     last: Sending,
@@ -84,6 +89,7 @@ impl Tcp {
             segments: VecDeque::new(),
             first: 0,
             given: 0,
+            told: (0, 0),
             flying: 0,
             lost: 0,
             last: Sending::default(),
@@ -279,9 +285,17 @@ impl World {
         }
         self.net.socket(at).tcp.acknowledge(header.acknowledges, now);
         self.send_segments(at);
+        let is_node = matches!(self.net.socket(at).host, Host::Node(_));
         loop {
-            let Tcp { packets, in_order, .. } = &mut self.net.socket(at.other_end()).tcp;
-            let Some((_, packet)) = packets.pop_front_if(|(end, _)| end <= in_order) else { break };
+            let Tcp { packets, in_order, told, .. } = &mut self.net.socket(at.other_end()).tcp;
+            let is_partial = matches!(packets.front(), Some((_, Packet::Frame(_))))
+                && told.1 < *in_order
+                && told.0 + BETWEEN_PARTS <= now;
+            let whole = packets.pop_front_if(|(end, _)| end <= in_order).map(|(_, it)| it);
+            let Some(packet) = whole.or((is_partial && is_node).then_some(Packet::Progress)) else {
+                break;
+            };
+            *told = (now, *in_order);
             self.reach(at, packet, 0);
         }
     }

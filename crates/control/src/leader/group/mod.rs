@@ -105,6 +105,8 @@ struct Entry {
     reach: Option<(Awake, Reach)>,
     /// The servers that it missed in the report before that one.
     missed_before: Vec<ServerId>,
+    /// See [`Leases::grace`].
+    grace: Duration,
     is_incumbent: bool,
     /// Since when it has been out of the group without a break, and the present reason.
     out: Option<(Awake, Reason)>,
@@ -333,6 +335,7 @@ impl Group {
         ids.retain(|id| !out.contains_key(id) && self.entries[id].is_steward);
         out.extend(guests.into_iter().filter_map(|id| Some((id, self.guest_lacks(id, &ids)?))));
         for (id, entry) in &mut self.entries {
+            entry.grace = leases.grace(*id);
             // One that wakes from a pause is not heard everywhere in the same instant.
             let before = entry.out.filter(|(_, reason)| *reason != Reason::Silent);
             let since = before.map_or(now, |(since, _)| since);
@@ -529,7 +532,7 @@ impl Group {
     }
 
     /// When a member that stays out is left out. A stall at either end of a link silences it too,
-    /// and so does the backlog after it.
+    /// and so do the backlog after it and packets that are lost at either end's port.
     fn due(&self, id: Incarnation, now: Awake) -> Option<Awake> {
         let entry = &self.entries[&id];
         let (since, reason) = entry.out?;
@@ -542,7 +545,7 @@ impl Group {
             Reason::New => confirmed + REDIAL,
             // The age of its last word is no sign of a stall here, but of the cut itself.
             Reason::Leader | Reason::Coordinators => match &entry.reach {
-                Some((_, reach)) => since + CONFIRM + 2 * reach.stall,
+                Some((_, reach)) => since + CONFIRM + entry.grace.max(2 * reach.stall),
                 None => since + CONFIRM + REDIAL,
             },
             Reason::Peer(other) => {
@@ -552,7 +555,8 @@ impl Group {
                     !rival.has_shards && self.returning_until.keys().any(|(_, by)| *by == other);
                 let latest = since + REDIAL;
                 let healed = if is_healing { latest } else { latest.min(rival.redials_until) };
-                (confirmed + 2 * rival.stall(now)).max(healed)
+                let graced = since + confirm + entry.grace.max(rival.grace);
+                (confirmed + 2 * rival.stall(now)).max(healed).max(graced)
             }
             // A server is reported sooner than a peer, but is given as long in all.
             Reason::Server(server) => {

@@ -5,15 +5,14 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use hotshard_format::lateness::{LINK_SLACK, Reading, most_within};
 use hotshard_format::time::Moment;
-use hotshard_map::{Counters, Map, PoolLink};
+use hotshard_map::{Counters, MOST_GRACE, Map, PoolLink};
 
 use super::{Pool, Server, Token};
 use crate::channel::dial::Links;
+use crate::channel::liveness::Pulse;
 
 /// A server that has not answered for this long is reported.
 pub(super) const SILENT: Duration = Duration::from_millis(200);
-/// The most that a queue adds to that, and to `BROKEN`.
-const LONGEST_GRACE: Duration = Duration::from_millis(600);
 /// A link whose oldest frame has waited this long is dialled again.
 const BROKEN: Duration = Duration::from_millis(1000);
 /// While a server is slow, its reads are looked over this often.
@@ -79,7 +78,9 @@ impl<T: Token> Pool<T> {
 
     /// Whether each server has either answered or had time to.
     pub fn is_known(&self, now: Moment) -> bool {
-        self.servers.iter().all(|server| server.ready || !server.up || now - server.heard >= SILENT)
+        self.servers
+            .iter()
+            .all(|server| server.ready || !server.up || now - server.pulse.heard >= SILENT)
     }
 
     /// Whether it is known, and has the two servers that a write needs, or all that are up.
@@ -91,7 +92,7 @@ impl<T: Token> Pool<T> {
     pub fn silent(&self, now: Moment) -> Vec<ServerId> {
         let silent = |server: &&Server<T>| match server.ready {
             true => is_silent(server, now),
-            false => !server.up || now - server.heard >= SILENT,
+            false => !server.up || now - server.pulse.heard >= SILENT,
         };
         self.servers.iter().filter(silent).map(|server| server.id).collect()
     }
@@ -140,6 +141,17 @@ impl<T: Token> Pool<T> {
         }
     }
 
+    pub fn pulses(&mut self) -> impl Iterator<Item = &mut Pulse> {
+        self.servers.iter_mut().map(|server| &mut server.pulse)
+    }
+
+    /// Takes note that a part of a reply has come. Only a whole one shows that a new link carries long packets.
+    pub fn progressed(&mut self, at: usize, now: Moment) {
+        if self.servers[at].ready {
+            self.servers[at].progressed(now);
+        }
+    }
+
     /// When to watch again.
     pub fn wake(&self) -> Moment {
         let prompt = self.servers.iter().filter(|server| !server.slow);
@@ -151,7 +163,7 @@ fn is_silent<T: Token>(server: &Server<T>, now: Moment) -> bool {
     server.waited(now) >= SILENT + grace(server)
 }
 
-/// How much longer a server may take because it has lately had a queue.
+/// How much longer a server may take because it has lately had a queue, or packets were lost.
 fn grace<T>(server: &Server<T>) -> Duration {
-    LONGEST_GRACE.min(2 * server.backlog.longest())
+    MOST_GRACE.min(2 * server.backlog.longest()).max(server.pulse.grace)
 }

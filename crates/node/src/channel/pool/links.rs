@@ -25,7 +25,7 @@ impl<T: Token> Pool<T> {
             let up = row.is_some_and(|row| row.up);
             // One that was reported while it was down must answer before it counts as regained.
             if let server @ Server { up: false, ready: false, .. } = &mut self.servers[at] {
-                server.heard = Moment::default();
+                server.pulse.heard = Moment::default();
             }
             if std::mem::replace(&mut self.servers[at].up, up) && !up || row.is_none() {
                 self.close(at, now, links);

@@ -28,8 +28,8 @@ impl Pool<Purpose> {
         let server = &mut pool.servers[0];
         for millis in std::iter::once(1).chain([millis; 200]) {
             server.push(&[Verb::Read { offset: 0, length: bytes }], Purpose::Nothing);
-            server.depart(server.heard);
-            server.answered(server.heard + Duration::from_millis(millis));
+            server.depart(server.pulse.heard);
+            server.answered(server.pulse.heard + Duration::from_millis(millis));
         }
         pool
     }

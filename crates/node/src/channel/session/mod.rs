@@ -389,7 +389,7 @@ impl Session {
     /// Starts over on a new link.
     pub fn reconnected(&mut self, now: Moment) {
         self.stream_anew(now);
-        (self.path, self.heartbeat.heard) = (DatagramPath::default(), now);
+        (self.path, self.heartbeat.pulse.heard) = (DatagramPath::default(), now);
     }
 
     /// Has the stream carry all frames that are not confirmed once more.
@@ -417,7 +417,7 @@ impl Session {
             // Datagrams must not make a link seem alive whose stream has stalled, either way.
             Way::Datagram if is_early || self.streamed > 0 && confirmed <= self.confirmed => {}
             Way::Datagram | Way::Stream => {
-                (self.last_heard, self.heartbeat.heard) = (now, now);
+                self.hear(now);
                 self.dial.works();
             }
         }
