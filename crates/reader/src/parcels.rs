@@ -363,7 +363,7 @@ impl Parcels {
                 },
             };
             if gives_up {
-                host.charge_repeat(parcel.wants.len(), parcel.bytes);
+                host.charge_repeat(parcel.wants.len().max(parcel.reads.len()), parcel.bytes);
                 lost.append(&mut parcel.wants);
             }
         }

@@ -24,6 +24,9 @@ const KEYS_FOR_FRAME: f32 = 12.0;
 /// An owner may take this many times as long as a prompt server, and at least this long.
 const PATIENCE: (u32, Duration) = (4, Duration::from_millis(2));
 
+/// With no budget for hedges, keys wait for an owner until it is more likely to have stopped than to be busy.
+const THRIFTY_PATIENCE: Duration = Duration::from_millis(100);
+
 /// Where the reader finds the slots of owned shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Route {
@@ -61,6 +64,8 @@ pub(crate) struct Routes {
     route: Route,
     share: f32,
     allowed: Duration,
+    /// The budget for hedges was spent at the last poll.
+    pub is_thrifty: bool,
     /// The stewards that this round has met, and the number of their keys.
     met: FxHashMap<Incarnation, Steward>,
     keys: usize,
@@ -77,6 +82,11 @@ impl Routes {
     }
 
     /// How long a key waits for an owner before it tries a table.
+    pub fn hedges_after(&self) -> Duration {
+        if self.is_thrifty { THRIFTY_PATIENCE.max(self.patience()) } else { self.patience() }
+    }
+
+    /// How long an owner may take before new keys go to a table.
     pub fn patience(&self) -> Duration {
         (self.allowed * PATIENCE.0).max(PATIENCE.1)
     }
@@ -90,8 +100,9 @@ impl Routes {
         self.allowed = pace.allowed;
         self.met.clear();
         self.overdue.clear();
-        for (owner, _, is_awaited) in parcels.owed_by_owners() {
-            self.overdue.extend((!is_awaited).then_some(owner));
+        for (owner, asked, is_awaited) in parcels.owed_by_owners() {
+            let is_overdue = !is_awaited || host.looked() - asked >= self.patience();
+            self.overdue.extend(is_overdue.then_some(owner));
         }
         let [servers, owners] = parcels.longest_waits(host.looked());
         let gains = pace.are_servers_late && owners <= pace.allowed.max(servers / LEAD);

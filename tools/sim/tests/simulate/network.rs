@@ -1,8 +1,9 @@
 //! Links that are noisy or full. With no fault they may cost time, and nothing else.
 
+use hotshard_map::Counters;
 use hotshard_sim::*;
 
-use crate::script::assert_passes;
+use crate::script::{assert_passes, at, plan};
 
 fn small() -> Sizes {
     Sizes { nodes: Some(3), servers: Some(3), seconds: Some(2), ..Sizes::default() }
@@ -30,7 +31,7 @@ fn loaders_get_no_more_than_the_ports_carry() {
 fn an_eviction_fails_a_plan_that_has_no_fault() {
     let mut plan = Plan::with_links(Links::Cloud, Sizes { auctions: Some(0), ..small() }, 0);
     let shut = Fault::Narrow { rates: Rates { inward: 10_000, outward: 10_000 }, span: 2 * SECOND };
-    plan.scenes = vec![crate::script::at(0, Who::AnyNode, &[(0, Who::Subject, shut)])];
+    plan.scenes = vec![at(0, Who::AnyNode, &[(0, Who::Subject, shut)])];
     let Report { failure, tally } = run(&plan, false);
     assert_eq!(
         (failure.map(|it| it.check), tally.figures.evictions > 0),
@@ -42,4 +43,60 @@ fn an_eviction_fails_a_plan_that_has_no_fault() {
 fn a_seed_with_a_network_replays_exactly() {
     let plan = Plan::with_links(Links::Full, small(), 1).with_noise();
     assert_eq!(run(&plan, false), run(&plan, false));
+}
+
+#[test]
+fn a_frame_that_takes_seconds_does_not_cut_its_link() {
+    let sizes = Sizes {
+        mbit: Some(4),
+        under_way: Some(1),
+        value_bytes: Some(400_000),
+        seconds: Some(4),
+        ..small()
+    };
+    for seed in 0..4 {
+        let mut plan = Plan::with_links(Links::Full, Sizes { auctions: Some(0), ..sizes }, seed);
+        plan.setup.network = Some(Network { mtu: 1500, queue: 50 * MILLI, ..Network::QUIET });
+        plan.setup.segment_bytes = 4 << 20;
+        let Figures { evictions, servers_down, .. } = run(&plan, false).tally.figures;
+        assert_eq!((evictions, servers_down), (0, 0), "seed {seed}");
+    }
+}
+
+/// All of a steward's links stall for one time-out of TCP's, if it is `warned`. Then comes the `fault`.
+fn after_a_lull(warned: bool, fault: Fault, seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.shards, plan.load.span, plan.load.hurried_percent) = (6, 5 * SECOND, 0);
+    let acts = [(0, Who::Subject, stall(350)), (3 * SECOND, Who::Subject, fault)];
+    plan.scenes = vec![at(200, Who::Owner, &acts[usize::from(!warned)..])];
+    plan
+}
+
+fn stall(millis: u64) -> Fault {
+    Fault::Hold { others: Hosts::ALL, way: Way::Both, span: millis * MILLI }
+}
+
+#[test]
+fn a_node_whose_links_have_had_a_time_out_outlasts_two_in_a_row() {
+    let evictions =
+        |warned| assert_passes(8, |seed| after_a_lull(warned, stall(700), seed)).figures.evictions;
+    assert_eq!([false, true].map(evictions), [8, 0]);
+}
+
+/// The lull is too long ago to excuse an `UNKNOWN`, or a refusal after 2 s.
+#[test]
+fn its_death_is_still_made_good_in_time() {
+    let death = |seed| Fault::Crash { down: 4 * SECOND, silent: seed % 4 > 0 };
+    assert_eq!(
+        assert_passes(16, |seed| after_a_lull(true, death(seed), seed)).figures.evictions,
+        16
+    );
+}
+
+#[test]
+fn hedges_stay_within_their_budget_in_an_overload() {
+    let sizes = Sizes { auctions: Some(1500), mbit: Some(100), servers: Some(4), ..small() };
+    let Counters { hedges, pool_verbs, .. } =
+        run(&Plan::with_links(Links::Cloud, sizes, 0), false).tally.figures.counters;
+    assert!((1..pool_verbs / 20).contains(&hedges), "{hedges} in {pool_verbs}");
 }
