@@ -115,6 +115,7 @@ impl Pool {
             wall,
             is_leased,
             stuck,
+            is_budget_spent: false,
             silent,
             verbs,
             memories,
