@@ -4,33 +4,57 @@
 
 use std::cell::Cell;
 
-/// So much traffic earns one part of extra. Hedges earn too, and what waits for a server that is gone is repeated beyond it,
-/// so this keeps them under a twentieth.
+use hotshard_format::time::Moment;
+
+use crate::pace::Rate;
+
+/// So much traffic earns one part of extra. Hedges earn too, and what waits for a server that is gone is repeated
+/// beyond the budget, so this keeps them under a twentieth.
 const SHARE: usize = 25;
 /// What a request weighs beside its bytes, since a server takes as long over it as over copying these.
 const REQUEST_BYTES: usize = 256;
-/// The size of the bucket. It holds what a busy node has under way on a link that stops.
-const BURST: usize = 2 << 20;
+/// The bucket holds what this fraction of a second earns. That is 10 ms of all traffic, and so more than is under way
+/// on one link when it stops.
+const FRACTION: usize = 4;
+/// At any rate, it holds a long batch of the log.
+const LEAST_BYTES: usize = 256 << 10;
 
+/// All sums are in the weight of the traffic that earns them.
 #[derive(Debug, Default)]
 pub struct Budget {
-    /// The traffic that it would take to fill the bucket.
+    /// What it would take to fill the bucket.
     lacks: Cell<usize>,
+    /// Since `rate` last took it in.
+    traffic: usize,
+    rate: Rate,
 }
 
 impl Budget {
     #[inline]
     pub fn earn(&mut self, requests: usize, bytes: usize) {
         self.lacks.set(self.lacks.get().saturating_sub(weight(requests, bytes)));
+        self.traffic += weight(requests, bytes);
     }
 
+    /// Has the bucket's size follow the traffic.
+    pub fn review(&mut self, now: Moment) {
+        self.rate.count(std::mem::take(&mut self.traffic) as u64, now);
+        self.charge(0, 0);
+    }
+
+    #[inline]
+    fn size(&self) -> usize {
+        (self.rate.per_second() as usize / FRACTION).max(SHARE * LEAST_BYTES)
+    }
+
+    #[inline]
     pub fn is_spent(&self) -> bool {
-        self.lacks.get() >= SHARE * BURST
+        self.lacks.get() >= self.size()
     }
 
     /// Pays for a repeat. One that is larger than what is left overdraws the bucket, but by no more than its size.
     pub fn charge(&self, requests: usize, bytes: usize) {
-        self.lacks.set((self.lacks.get() + SHARE * weight(requests, bytes)).min(2 * SHARE * BURST));
+        self.lacks.set((self.lacks.get() + SHARE * weight(requests, bytes)).min(2 * self.size()));
     }
 }
 
@@ -41,17 +65,20 @@ fn weight(requests: usize, bytes: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
     fn under_a_twentieth_is_hedged_however_much_wants_to_be() {
         for bytes in [8, 400, 100_000] {
             let (mut budget, mut hedges) = (Budget::default(), 0);
-            for _ in 0..1_000_000 {
-                let is_hedged = !budget.is_spent();
-                budget.charge(is_hedged.into(), bytes * usize::from(is_hedged));
-                budget.earn(1 + usize::from(is_hedged), bytes << usize::from(is_hedged));
-                hedges += usize::from(is_hedged);
+            for nth in 0..1_000_000 {
+                let hedge = usize::from(!budget.is_spent());
+                budget.charge(hedge, hedge * bytes);
+                budget.earn(1 + hedge, (1 + hedge) * bytes);
+                budget.review(Moment(0) + Duration::from_micros(10 * nth));
+                hedges += hedge;
             }
             assert!((40_000..50_000).contains(&hedges), "{hedges} of {bytes} bytes");
         }

@@ -46,7 +46,7 @@ pub struct Watch {
 impl Session {
     /// Takes note that bytes have come on the link itself. The next are due within a ping.
     #[inline]
-    pub fn hear(&mut self, now: Moment) {
+    pub(super) fn hear(&mut self, now: Moment) {
         let Heartbeat { pulse, excused_until, .. } = &mut self.heartbeat;
         pulse.hear(pulse.heard.max(*excused_until) + ASK_EVERY, now);
         self.last_heard = now;

@@ -45,21 +45,23 @@ fn a_seed_with_a_network_replays_exactly() {
     assert_eq!(run(&plan, false), run(&plan, false));
 }
 
+/// One or two puts go to a steward whose port takes over a second for each.
 #[test]
-fn a_frame_that_takes_seconds_does_not_cut_its_link() {
-    let sizes = Sizes {
-        mbit: Some(4),
-        under_way: Some(1),
-        value_bytes: Some(400_000),
-        seconds: Some(4),
-        ..small()
-    };
+fn a_frame_that_takes_a_second_does_not_cut_its_link() {
     for seed in 0..4 {
-        let mut plan = Plan::with_links(Links::Full, Sizes { auctions: Some(0), ..sizes }, seed);
-        plan.setup.network = Some(Network { mtu: 1500, queue: 50 * MILLI, ..Network::QUIET });
-        plan.setup.segment_bytes = 4 << 20;
-        let Figures { evictions, servers_down, .. } = run(&plan, false).tally.figures;
-        assert_eq!((evictions, servers_down), (0, 0), "seed {seed}");
+        let mut plan = Plan::with_links(Links::Cloud, small(), seed);
+        (plan.setup.network, plan.setup.shards) =
+            (Some(Network { mtu: 1500, ..Network::QUIET }), 1);
+        (plan.setup.segment_bytes, plan.load.rate, plan.load.span) = (4 << 20, 1, 3 * SECOND);
+        plan.setup.datagrams = None;
+        let narrow =
+            Fault::Narrow { rates: Rates { inward: 4 * MEGABIT, ..Rates::WIDE }, span: 3 * SECOND };
+        let loader = Fault::Load(Loader { under_way: 1, value_bytes: 700_000, span: MILLI });
+        let loaders = (0..2).map(|n| (0, Who::Host(Host::Node(n)), loader));
+        plan.scenes =
+            vec![at(200, Who::Owner, &Vec::from_iter(loaders.chain([(0, Who::Subject, narrow)])))];
+        let Figures { evictions, moves, .. } = run(&plan, false).tally.figures;
+        assert_eq!((evictions, moves), (0, 0), "seed {seed}");
     }
 }
 

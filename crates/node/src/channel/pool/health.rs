@@ -125,6 +125,7 @@ impl<T: Token> Pool<T> {
     pub fn watch(&mut self, map: &Map, now: Moment, counters: &mut Counters, links: &mut Links) {
         if self.comparing.due(now, COMPARE_EVERY) {
             self.compare(now);
+            self.budget.review(now);
         }
         for at in 0..self.servers.len() {
             let server = &mut self.servers[at];

@@ -447,6 +447,12 @@ impl Session {
         Some(true)
     }
 
+    /// Takes note that a part of a frame has come. Its sender is answered, so that it too hears of the progress.
+    pub fn progressed(&mut self, now: Moment) {
+        self.hear(now);
+        (self.due, self.next.confirms_stream) = (self.due.min(now + CONFIRM), true);
+    }
+
     fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
         while self.confirmed < confirmed {
             let Kept { mut bytes, at, asks, .. } =
