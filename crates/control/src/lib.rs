@@ -11,6 +11,7 @@ mod control;
 mod feed;
 mod grantor;
 mod io;
+mod judge;
 mod leader;
 mod leases;
 mod overview;
