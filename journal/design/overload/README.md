@@ -10,3 +10,4 @@ These decisions are about what waits and what is refused when there is too much 
 | [backlog](backlog.md) | 2027-01-08 | Why deep pipelines collapsed, when bulk writes yield now, and which of the origin's queues became one. |
 | [saturation](saturation.md) | 2027-01-08 | Why a starved cluster collapsed, and why its rounds are now short. |
 | [bounds](bounds.md) | 2027-01-08 | Every bound on a queue, a window or memory in 0.4.0. |
+| [hedge-budget](hedge-budget.md) | 2027-01-10 | Why all that a node asks twice draws on one token bucket, and how long a hedge waits. |

@@ -21,3 +21,4 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [tests-on-saturated-cores](tests-on-saturated-cores.md) | 2027-01-09 | Tests of the port and of signals that failed on saturated cores, with the counts before and after. |
 | [narrower-excuses](narrower-excuses.md) | 2027-01-10 | Evictions are excused by time, and the simulator's errors by shard. |
 | [emulated-network](emulated-network.md) | 2027-01-10 | How the benchmark and the fault runner get a real network's delays, losses and queues on one machine. |
+| [simulated-network](simulated-network.md) | 2027-01-10 | How the simulator came to show full and noisy links, and what 0.5.0 does on them. |

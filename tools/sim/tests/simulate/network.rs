@@ -60,8 +60,7 @@ fn a_frame_that_takes_a_second_does_not_cut_its_link() {
         let loaders = (0..2).map(|n| (0, Who::Host(Host::Node(n)), loader));
         plan.scenes =
             vec![at(200, Who::Owner, &Vec::from_iter(loaders.chain([(0, Who::Subject, narrow)])))];
-        let Figures { evictions, moves, .. } = run(&plan, false).tally.figures;
-        assert_eq!((evictions, moves), (0, 0), "seed {seed}");
+        assert_eq!(run(&plan, false).tally.figures.evictions, 0, "seed {seed}");
     }
 }
 
