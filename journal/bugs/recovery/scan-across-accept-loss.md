@@ -22,4 +22,9 @@ A shard that gives its tables up with values in its cache now grows, and answers
 
 ## What it costs, and what it does not cover
 
-Those tables are one size larger until they shrink as any sparse table does. A table that cannot change its size, because it has a lost slot or is of 1 GiB, can still have a scan miss such keys.
+Those tables are one size larger until they shrink as any sparse table does. A table of 1 GiB cannot grow, so it can still have a scan miss such keys. That takes a shard of 20M keys, where the manual allows 15M.
+
+## A table with a lost slot, 2027-01-10
+
+Such a table is rebuilt at its old size, and the shard then answered scans again. `scans_go_on_waiting_if_the_next_tables_have_the_same_size` shows that on a steward alone; it was not tried on real processes.
+The shard now remembers that its keys have changed places until its size has changed, and grows as soon as the lost slots are deleted. Only its steward knows that, so a scan can still miss such a key if that steward dies in between.

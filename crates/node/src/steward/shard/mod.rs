@@ -113,6 +113,8 @@ struct Loading {
 struct Fill {
     /// An insert has found little room.
     crowded: bool,
+    /// Keys have left the places that they had in the last tables of this size.
+    reordered: bool,
     /// A write has found no slot.
     full: bool,
     /// The size of the last draft that did not hold all keys, or zero.
@@ -218,8 +220,9 @@ impl ShardState {
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
         self.loading.forfeit |= self.epoch == epoch && self.has_no_source(ctx);
         // Cached keys get other places, and only a new size makes the scans that are under way begin again.
-        self.fill.crowded |=
+        self.fill.reordered |=
             self.loading.forfeit && self.index.keys().is_none() && self.cache.bytes > 0;
+        self.fill.crowded |= self.fill.reordered;
         // This order can overtake the map that has the acceptance.
         self.renewal.forfeits |= self.epoch == epoch
             && ctx.map.feed.is_guarded()
@@ -228,7 +231,7 @@ impl ShardState {
 
     /// Whether no key has left the place that it had in the last tables of this size.
     pub fn is_in_order(&self) -> bool {
-        self.loading.slotless.is_none()
+        self.loading.slotless.is_none() && !self.fill.reordered
     }
 
     /// Whether keys that were only cached have yet to get their slots in forfeit tables.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, Epoch, ShardId};
+use hotshard_format::peer::Cursor;
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
@@ -157,16 +158,19 @@ impl Reshaper {
 }
 
 /// Goes on with a shard that has stayed on this node, perhaps with new tables.
-fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
+pub(super) fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
     shard.epoch = row.epoch;
     let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
     if shard.born != row.tables.born {
         let index = image.unwrap_or_else(|| Index::new(row.tables.geometry()));
+        // Lost slots keep a table at its size, so it has to grow once they are deleted.
+        shard.fill.reordered &=
+            index.buckets() == shard.index.buckets() && index.buckets() < Cursor::BUCKETS;
         retired.add(std::mem::replace(&mut shard.index, index));
         (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
         shard.loading.slotless = None;
-        (shard.fill.crowded, shard.fill.full, shard.fill.too_small, shard.fill.sparse) =
-            Default::default();
+        (shard.fill.full, shard.fill.too_small, shard.fill.sparse) = Default::default();
+        shard.fill.crowded = shard.fill.reordered;
         shard.renewal.begin_again();
         shard.custody.tables_replaced();
         shard.latest = Default::default();

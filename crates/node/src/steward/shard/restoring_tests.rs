@@ -11,6 +11,7 @@ use hotshard_format::table::BUCKET_CELLS;
 use hotshard_format::time::Moment;
 use hotshard_map::{Change, Extent, Mark, Proposal, Segment, SegmentState, Server};
 
+use super::reshape::begin_epoch;
 use super::{ShardState, with_tables};
 use crate::context::Context;
 use crate::steward::Steward;
@@ -113,4 +114,20 @@ fn scans_wait_for_tables_of_another_size_once_cached_keys_get_new_places() {
     assert!(!drafts.is_empty() && !drafts.contains(&1), "{drafts:?}");
     shard(&mut steward).give_up_slotless(&mut ctx, CACHED);
     assert!(!shard(&mut steward).is_in_order());
+}
+
+/// A shard with a lost slot first gets tables of the old size.
+#[test]
+fn scans_go_on_waiting_if_the_next_tables_have_the_same_size() {
+    let (mut steward, mut ctx) = without_tables();
+    accept_loss(&mut steward, &mut ctx);
+    shard(&mut steward).give_up_slotless(&mut ctx, CACHED);
+    for (buckets, is_in_order) in [(1, false), (4, true)] {
+        let row = &mut ctx.map.shards[ID.index()];
+        (row.epoch, row.tables.born) = (row.epoch.next(), row.tables.born.next());
+        row.tables.buckets = buckets;
+        begin_epoch(shard(&mut steward), row, &mut Default::default());
+        assert_eq!(shard(&mut steward).is_in_order(), is_in_order, "{buckets} buckets");
+        assert_eq!(shard(&mut steward).fill.crowded, !is_in_order);
+    }
 }
