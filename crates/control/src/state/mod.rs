@@ -4,6 +4,7 @@
 mod ageing;
 mod bequests;
 mod berths;
+mod bridged;
 mod census;
 mod crowd;
 mod deal;
@@ -18,20 +19,18 @@ mod recovery;
 mod segments;
 mod servers;
 mod shards;
+mod snapshot;
 mod stale;
 mod starts;
 #[cfg(test)]
 mod tests;
 mod twins;
-mod upgrade;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{
-    Border, Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
-};
+use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -73,8 +72,6 @@ pub struct State {
     givers: BTreeMap<ShardId, Incarnation>,
     /// Both replicas may lie in one rack, since there is no second one or it has too little room.
     pub(crate) racks_are_waived: bool,
-    /// Only for the logs of releases up to 0.3.0: the version that last turned each shard owned.
-    turned_owned: BTreeMap<ShardId, MapVersion>,
     /// The most that each member adds to its batches' numbers.
     leads: BTreeMap<Incarnation, u64>,
     /// For each evicted node that still has shards, the start that they will get.
@@ -159,7 +156,6 @@ impl State {
             self.follow_servers();
         }
         self.finish_round();
-        self.review_uncleaned();
         self.drop_useless_twins();
         self.release_kept();
         self.bound_feed();
@@ -238,14 +234,11 @@ impl State {
             Step::Locate { server, socket } => self.locate(server, socket),
             Step::Sight { address, incarnation } => self.sight(address, incarnation),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
-            Step::Adopt(rules) => self.adopt(rules),
-            Step::Upgrade { pool_format } => self.upgrade(pool_format),
-            Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
-            Step::AcceptDamage => {
-                self.note_accepted_damage();
-                self.accept_former_tables();
+            Step::Adopt(version) => {
+                self.map.globals.cluster_version = version.max(self.map.globals.cluster_version);
             }
-            Step::RuleOnTables(rulings) => self.rule_on_tables(&rulings),
+            Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
@@ -257,7 +250,6 @@ impl State {
             }
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
-            Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::Restore(step) => self.restore_step(step),
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
@@ -281,12 +273,6 @@ impl State {
             }
             Proposal::Footed { segments, .. } => self.footed(from, &segments),
             Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
-            Proposal::Reshape { shard, epoch, placement, adopt } => {
-                self.reshape(from, (shard, epoch, 0), placement, adopt);
-            }
-            Proposal::Bequeath { shard, epoch, placement, sees_table } => {
-                self.bequeath(from, (shard, epoch, 0), placement, sees_table);
-            }
             Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start, fed } => {
                 let was_steward = self.stewarded(from, shard, epoch).is_some();
                 match sees_table {
@@ -310,9 +296,6 @@ impl State {
             Proposal::Room { evicted, attempt, segments, avoid } => {
                 self.room(from, evicted, attempt, segments, &avoid);
             }
-            Proposal::Decide { evicted, attempt, tail } => {
-                self.decide(from, evicted, attempt, (tail, Border::Lost))
-            }
             Proposal::EndLog { evicted, attempt, tail, border } => {
                 self.decide(from, evicted, attempt, (tail, border))
             }
@@ -322,7 +305,6 @@ impl State {
             Proposal::Rack(rack) => self.label_member(from, rack),
             Proposal::Depart => self.depart(from),
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
-            Proposal::Blame { shard, epoch, server } => self.blame(from, shard, epoch, server),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
             Proposal::FalseFloor { server, word } => self.false_floor(server, word),
             Proposal::Doubtful { shard } => self.doubtful(shard),

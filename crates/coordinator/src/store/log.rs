@@ -143,6 +143,13 @@ impl Log {
         self.0.contents.lock().entries.len() as u64
     }
 
+    /// Closes the folder to earlier releases, which could not read what this one is going to store.
+    pub async fn raise_format(&self) -> io::Result<()> {
+        let (done, written) = Types::oneshot();
+        self.queue(Change::Raise, IOFlushed::signal(done)).await?;
+        written.await.map_err(|_| stopped())?
+    }
+
     pub fn notes(&self) -> Notes {
         self.0.contents.lock().notes.clone()
     }
@@ -230,7 +237,7 @@ fn after(stored: Stamp, change: &Change) -> Stamp {
         Change::Vote(vote) | Change::Won(vote) => Stamp { term: vote.leader_id.term, ..stored },
         Change::Notes(notes) => Stamp { era: notes.lineup.era, ..stored },
         // What is truncated was never committed, and gives way to a later term's entries.
-        Change::Truncate(_) => stored,
+        Change::Truncate(_) | Change::Raise => stored,
     })
 }
 
