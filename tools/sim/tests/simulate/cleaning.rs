@@ -76,15 +76,15 @@ fn victims_are_freed_beside_a_slow_steward() {
     assert_reaches(&["segments freed"], 2, one_slow_steward);
 }
 
-/// Shards have moved, so the steward that pauses has records in every victim.
+/// The pool is three quarters live. Shards have moved, so the steward that pauses has records in every victim.
 #[test]
 fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
     let tally = assert_passes(2, |seed| {
         let mut plan = overwrites(seed);
-        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
-        (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
-        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (7000, 7000, 400);
-        plan.load.filled_percent = 100;
+        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 12);
+        (plan.setup.region_bytes, plan.load.span) = (250 * SEGMENT, 12 * SECOND);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (16_000, 16_000, 400);
+        (plan.setup.first_buckets, plan.load.filled_percent) = (256, 100);
         let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
         let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
         let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
