@@ -91,7 +91,9 @@ async fn problems(shared: &Shared) -> io::Result<Vec<String>> {
 async fn unheard(shared: &Shared) -> io::Result<Vec<String>> {
     let asked = clock::now().moment;
     loop {
-        let awaited = ask_desk(shared, |reply| Event::Muster(asked, reply)).await?;
+        let mut awaited = ask_desk(shared, |reply| Event::Muster(asked, reply)).await?;
+        // One that is out of the map has left no log, and need not come back.
+        awaited.retain(|who| !who.contains("has lately left"));
         if awaited.is_empty() || clock::now().moment - asked >= MUSTER_LIMIT {
             return Ok(awaited.iter().map(|who| format!("{who} has not answered")).collect());
         }
