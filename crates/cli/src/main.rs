@@ -54,6 +54,8 @@ enum Command {
     AcceptLoss(admin::loss::Args),
     /// Give a coordinator a new address, when its host is gone
     Replace(admin::members::Replace),
+    /// Say which processes have yet to be upgraded
+    Upgrade(admin::upgrade::Args),
     /// Measure a workload, checking every answer
     Bench(Box<hotshard_bench::Args>),
     /// Run one memory server
@@ -82,6 +84,7 @@ fn run() -> Result<()> {
         Command::Label(args) => args.run(),
         Command::AcceptLoss(args) => admin::loss::run(args),
         Command::Replace(args) => args.run(),
+        Command::Upgrade(args) => admin::upgrade::run(args),
         Command::Bench(args) => hotshard_bench::run(*args),
         Command::MemoryServer(args) => serve::memory_server::run(args),
         Command::Coordinator(args) => serve::coordinator::run(args),

@@ -120,6 +120,7 @@ pub enum Probed {
         question: Option<u64>,
         /// The rack that it was started with.
         rack: Option<Rack>,
+        release: hotshard_wire::Release,
     },
     /// Another cluster has claimed it.
     Foreign,

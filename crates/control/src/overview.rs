@@ -25,7 +25,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         map.members[&node.incarnation].applicant.index_budget > 0
             || map.feed.ledgers.values().all(|ledger| ledger.node != node.incarnation)
     });
-    let server_list = servers(view);
+    let server_list = servers(view, leader);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
     let Harms { unreadable, lost } = map.harms();
@@ -34,6 +34,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         coordinator: view.seed.id,
         leading: leader.is_some(),
         map_version: map.version,
+        cluster_version: map.globals.cluster_version.to_string(),
         policy: state.policy,
         nodes: node_list.iter().filter(|node| node.alive).count() as u32,
         first_nodes: state.first_nodes,
@@ -127,6 +128,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
+            release: report.release,
             rack: member.rack,
             state: member.state,
             alive,
@@ -149,12 +151,13 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
     list.collect()
 }
 
-fn servers(view: View) -> Vec<ServerStatus> {
+fn servers(view: View, leader: Option<&Leader>) -> Vec<ServerStatus> {
     let list = view.map.servers.iter().map(|(&id, row)| {
         let held = |wanted| view.state.census.count_on([id], |kind, _| kind == wanted);
         ServerStatus {
             id,
             address: row.address.clone(),
+            release: leader.and_then(|leader| leader.servers.probes.release(row)),
             rack: row.berth.rack,
             side: row.berth.side,
             up: row.up,

@@ -3,6 +3,7 @@
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::lateness::Reading;
 use hotshard_map::{Counters, Map, MemberState, Rack, Side, Space};
+use hotshard_wire::Release;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,6 +23,8 @@ pub struct Status {
     pub coordinator: u64,
     pub leading: bool,
     pub map_version: MapVersion,
+    /// The newest release whose formats are in use, such as `0.6`.
+    pub cluster_version: String,
     pub policy: Policy,
     /// Nodes that are alive.
     pub nodes: u32,
@@ -105,6 +108,8 @@ impl Era {
 pub struct NodeStatus {
     pub incarnation: Incarnation,
     pub address: String,
+    /// Only the leader knows it, once the process has answered.
+    pub release: Option<Release>,
     pub rack: Option<Rack>,
     pub state: MemberState,
     pub alive: bool,
@@ -158,6 +163,8 @@ impl Lateness {
 pub struct ServerStatus {
     pub id: ServerId,
     pub address: String,
+    /// Only the leader knows it, once the process has answered.
+    pub release: Option<Release>,
     pub rack: Option<Rack>,
     pub side: Side,
     pub up: bool,

@@ -23,6 +23,10 @@ pub enum Error {
     NothingToVouchFor(PathBuf),
     #[error("another process has taken over this coordinator's id")]
     Replaced,
+    #[error(
+        "this coordinator has made another map from the log than most have; move its folder aside and start it again, and the others will fill a new one"
+    )]
+    Diverged,
     #[error("Raft has stopped: {0}")]
     Raft(String),
     #[error("the thread that serves nodes has stopped")]

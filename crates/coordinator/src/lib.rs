@@ -7,6 +7,7 @@
 
 pub mod admin;
 mod blind;
+mod checksums;
 mod config;
 mod connection;
 mod desk;

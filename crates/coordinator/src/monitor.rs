@@ -68,6 +68,7 @@ pub(crate) struct Readings {
     pub counters: Counters,
     pub status: Arc<Status>,
     pub doubt: Option<Doubt>,
+    pub checksums: crate::checksums::Checksums,
 }
 
 impl Monitor {

@@ -187,6 +187,7 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
+    pub release: Option<hotshard_wire::Release>,
 }
 
 impl Report {

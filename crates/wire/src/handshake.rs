@@ -1,6 +1,6 @@
 //! The first frames of every link, in which each end proves that it knows the cluster's secret.
 //!
-//! The acceptor opens with a hello, and its role decides the link's version. The dialer sends its
+//! The acceptor opens with a hello, and its role decides the link's versions. The dialer sends its
 //! hello and its proof together, and the acceptor answers with its own proof, or with an empty frame
 //! to refuse. A proof is HMAC-SHA-256 over the prover's side and both hellos, so it is good for one
 //! connection and one direction.
@@ -83,8 +83,8 @@ impl Handshake {
         out: &mut Vec<u8>,
     ) -> Self {
         let mac = Hmac::new_from_slice(secret.unwrap_or_default()).expect("HMAC takes any key");
-        let version = identity.role.link_version();
-        let local = Hello { version, has_secret: secret.is_some(), identity, nonce };
+        let versions = identity.role.link_versions();
+        let local = Hello { versions, has_secret: secret.is_some(), identity, nonce };
         if side == Side::Acceptor {
             put_frame(&local.encode(), out);
         }
@@ -139,12 +139,16 @@ impl Handshake {
         let remote = Hello::decode(there, rest);
         if self.side == Side::Dialer {
             if let Ok(acceptor) = remote {
-                self.local.version = acceptor.identity.role.link_version();
+                self.local.versions = acceptor.identity.role.link_versions();
             }
             put_frame(&self.local.encode(), out);
         }
-        if there != self.local.version {
-            return Err(Error::Version { there, here: self.local.version });
+        let ([oldest, newest], theirs) =
+            (self.local.versions, remote.map_or([there; 2], |it| it.versions));
+        if theirs[1] < oldest {
+            return Err(Error::Version { there: theirs[1], here: oldest });
+        } else if theirs[0] > newest {
+            return Err(Error::Version { there: theirs[0], here: newest });
         }
         let remote = remote?;
         match (self.local.has_secret, remote.has_secret) {
@@ -182,7 +186,8 @@ fn put_frame(body: &[u8], out: &mut Vec<u8>) {
 
 #[derive(Clone, Copy)]
 struct Hello {
-    version: u16,
+    /// The oldest and the newest. The newest comes last, and only if it is another.
+    versions: [u16; 2],
     has_secret: bool,
     identity: Identity,
     nonce: Nonce,
@@ -193,14 +198,16 @@ const ROLES: [Role; 4] = [Role::Node, Role::MemoryServer, Role::Coordinator, Rol
 impl Hello {
     fn encode(&self) -> Vec<u8> {
         let Identity { role, cluster, incarnation, region_bytes } = self.identity;
+        let [oldest, newest] = self.versions.map(u16::to_le_bytes);
         [
             &MAGIC[..],
-            &self.version.to_le_bytes(),
+            &oldest,
             &[self.has_secret.into(), role as u8],
             &cluster.to_le_bytes(),
             &incarnation.to_le_bytes(),
             &region_bytes.to_le_bytes(),
             &self.nonce,
+            if newest == oldest { &[] } else { &newest },
         ]
         .concat()
     }
@@ -211,7 +218,7 @@ impl Hello {
         Ok((u16::from_le_bytes(field(body)?), body))
     }
 
-    fn decode(version: u16, mut rest: &[u8]) -> Result<Self, Error> {
+    fn decode(oldest: u16, mut rest: &[u8]) -> Result<Self, Error> {
         let body = &mut rest;
         let [has_secret @ (0 | 1), role] = field(body)? else { return Err(Error::Malformed) };
         let identity = Identity {
@@ -220,8 +227,15 @@ impl Hello {
             incarnation: u64::from_le_bytes(field(body)?),
             region_bytes: u64::from_le_bytes(field(body)?),
         };
-        let nonce = (*body).try_into().map_err(|_| Error::Malformed)?;
-        Ok(Self { version, has_secret: has_secret == 1, identity, nonce })
+        let nonce = field(body)?;
+        let newest = match **body {
+            [] => oldest,
+            [low, high] if u16::from_le_bytes([low, high]) > oldest => {
+                u16::from_le_bytes([low, high])
+            }
+            _ => return Err(Error::Malformed),
+        };
+        Ok(Self { versions: [oldest, newest], has_secret: has_secret == 1, identity, nonce })
     }
 }
 
@@ -229,4 +243,46 @@ fn field<const N: usize>(body: &mut &[u8]) -> Result<[u8; N], Error> {
     let (field, rest) = body.split_first_chunk().ok_or(Error::Malformed)?;
     *body = rest;
     Ok(*field)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How each end's handshake ends, if the acceptor is of a release that speaks these versions.
+    fn with_acceptor_of(versions: [u16; 2]) -> [Result<Option<Identity>, Error>; 2] {
+        let (identity, mut sent) = (Identity::anonymous(Role::Node), [Vec::new(), Vec::new()]);
+        let mut ends = [Side::Dialer, Side::Acceptor]
+            .map(|side| Handshake::start(side, identity, None, [side as u8; 32], &mut Vec::new()));
+        ends[1].local.versions = versions;
+        put_frame(&ends[1].local.encode(), &mut sent[1]);
+        let mut results = [Ok(None); 2];
+        for end in [0, 1, 0] {
+            let mut stream = &std::mem::take(&mut sent[1 - end])[..];
+            while let (Ok(None), Ok(Some(body))) =
+                (results[end], frame::take(&mut stream, MAX_BODY))
+            {
+                results[end] = ends[end].receive(body, &mut sent[end]);
+            }
+        }
+        results
+    }
+
+    #[test]
+    fn two_releases_need_one_version_in_common() {
+        let [oldest, newest] = Role::Node.link_versions();
+        for versions in [[oldest - 1, oldest], [newest, newest + 1]] {
+            assert_eq!(with_acceptor_of(versions), [Ok(Some(Identity::anonymous(Role::Node))); 2]);
+        }
+        for (versions, there, here) in [
+            ([oldest - 2, oldest - 1], oldest - 1, oldest),
+            ([newest + 1, newest + 2], newest + 1, newest),
+        ] {
+            let reversed = Error::Version { there: here, here: there };
+            assert_eq!(
+                with_acceptor_of(versions),
+                [Err(Error::Version { there, here }), Err(reversed)]
+            );
+        }
+    }
 }

@@ -12,14 +12,15 @@ pub enum Role {
 }
 
 impl Role {
-    /// The version of the handshake, and of every message after it, on links that this role accepts.
+    /// The oldest and the newest version that this release speaks on links that this role accepts. Two ends
+    /// must have one in common, and which of those they use is for the cluster's version to say.
     ///
     /// Memory servers have a version of their own, so that their data outlives an upgrade of all
     /// other processes.
-    pub const fn link_version(self) -> u16 {
+    pub const fn link_versions(self) -> [u16; 2] {
         match self {
-            Self::MemoryServer => 1,
-            Self::Node | Self::Coordinator | Self::Admin => 6,
+            Self::MemoryServer => [1, 1],
+            Self::Node | Self::Coordinator | Self::Admin => [6, 6],
         }
     }
 }

@@ -36,7 +36,7 @@ pub const REFUSAL_BYTES: usize = 256;
 /// Five words in which the coordinators say how far they have come. The first is their era.
 pub const ERA: u64 = REFUSAL + REFUSAL_BYTES as u64;
 
-/// The server's boot clock in nanoseconds, read after the frame in hand came. Up to 0.2.0 it stays zero.
+/// The server's boot clock in nanoseconds, read after the frame in hand came. A server that leaves it zero is refused.
 pub const CLOCK: u64 = ERA + 40;
 
 /// A word that the server raises to ask whether the pool could lose a server.
@@ -50,6 +50,9 @@ pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
 /// The name of the server's rack, padded with zeros. The server writes it before it serves.
 pub const RACK: u64 = ANSWER + ANSWER_BYTES as u64;
 pub const RACK_BYTES: usize = 64;
+
+/// The server's [release](crate::Release), which it writes before it serves.
+pub const RELEASE: u64 = bypass(0) - 8;
 
 /// The oldest version of the map that may be read by. Nodes raise it, by compare-and-swap.
 pub const FLOOR: u64 = CLOCK + 8 + 512;
@@ -72,4 +75,4 @@ pub const fn watermark(seat: u16) -> u64 {
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(RACK + RACK_BYTES as u64 <= bypass(0) && FLOOR + 8 <= FIRST_EXTENT);
+const _: () = assert!(RACK + RACK_BYTES as u64 <= RELEASE && FLOOR + 8 <= FIRST_EXTENT);

@@ -4,6 +4,7 @@ pub mod drain;
 pub mod loss;
 pub mod members;
 pub mod status;
+pub mod upgrade;
 
 use std::path::{Path, PathBuf};
 

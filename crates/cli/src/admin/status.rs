@@ -187,6 +187,7 @@ mod tests {
         let node = |&(index_budget, alive)| NodeStatus {
             incarnation: Incarnation(1),
             address: String::new(),
+            release: None,
             rack: None,
             state: MemberState::Active,
             alive,

@@ -310,6 +310,16 @@ impl Probes {
         }
     }
 
+    /// Nothing while the server does not answer.
+    pub fn release(&self, row: &hotshard_map::Server) -> Option<hotshard_wire::Release> {
+        match self.targets.get(&row.address)?.last? {
+            (_, Probed::Found { incarnation, release, .. }) if incarnation == row.incarnation => {
+                Some(release)
+            }
+            _ => None,
+        }
+    }
+
     /// Whether this server is kept for its last replicas, though another process answers at its address.
     pub fn may_be_elsewhere(&self, id: ServerId, view: View) -> bool {
         let row = &view.map.servers[&id];

@@ -27,6 +27,7 @@ fn modernised(body: &[u8]) -> Result<Value, String> {
 /// Every difference between the bridge's state and today's.
 fn modernise(state: &mut Value) {
     remove(state, "turned_owned");
+    insert(state, "checksum", &0u64);
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
     insert(state, "map.globals.cluster_version", &ClusterVersion::FIRST);

@@ -80,6 +80,8 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
+    /// See [`Self::checksum`].
+    checksum: u64,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -183,6 +185,7 @@ impl State {
             self.map.version = self.next_version();
             Delta { version: self.map.version, changes }
         });
+        delta.iter().for_each(|delta| self.add_to_checksum(delta));
         (delta, moved)
     }
 

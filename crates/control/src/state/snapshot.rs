@@ -1,4 +1,7 @@
-//! The state as coordinators store it.
+//! The state as coordinators store and compare it.
+
+use hotshard_map::Delta;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{State, bridged};
 use crate::STATE_FORMAT;
@@ -18,6 +21,17 @@ impl State {
             Some((&bridged::HEADER, body)) => bridged::decode(body),
             _ => Err("the snapshot has an unknown format".into()),
         }
+    }
+
+    /// It covers every change that the map has had, so two coordinators that have once differed always do.
+    pub fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    pub(super) fn add_to_checksum(&mut self, delta: &Delta) {
+        let bytes =
+            postcard::to_stdvec(delta).expect("a delta has only types that postcard encodes");
+        self.checksum = xxh3_64_with_seed(&bytes, self.checksum);
     }
 
     /// Whether the bridge wrote this snapshot of a frozen state.

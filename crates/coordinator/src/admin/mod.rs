@@ -31,7 +31,8 @@ pub struct Overview {
 pub struct CoordinatorStatus {
     pub id: u64,
     pub address: String,
-    /// `None` if it does not answer.
+    /// Both are `None` if it does not answer.
+    pub release: Option<hotshard_wire::Release>,
     pub health: Option<Health>,
 }
 

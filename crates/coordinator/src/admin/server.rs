@@ -7,6 +7,7 @@ use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_link::clock;
 use hotshard_map::{MemberState, Placement};
+use hotshard_wire::Release;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -123,7 +124,14 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
         let of_disk =
             |late| format!("the disk of coordinator {} at {} {late}", peer.id, peer.address);
         status.warnings.extend(late.map(of_disk));
-        coordinators.push(CoordinatorStatus { id: peer.id, address: peer.address, health });
+        let release =
+            if peer.id == id { Some(Release::THIS) } else { peer.present().map(|it| it.release) };
+        coordinators.push(CoordinatorStatus {
+            id: peer.id,
+            address: peer.address,
+            release,
+            health,
+        });
     }
     let doubt = shared.monitor.doubt();
     status.problems.extend(doubt.map(|why| format!("coordinator {id} serves no node: {why}")));
@@ -133,6 +141,9 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
     if shared.stamps.has_withheld() {
         status.problems.push(format!("coordinator {id} withholds its word: {UNWITNESSED}"));
     }
+    status.problems.extend(shared.monitor.edit().checksums.differing().map(|other| {
+        format!("coordinators {id} and {other} have made different maps from the same log")
+    }));
     if restart::log_is_lost(shared) {
         let lost = "no coordinator has the cluster's log; bring back one that has, or to begin a new \
             cluster stop all coordinators and empty their folders";

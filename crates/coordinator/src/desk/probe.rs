@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hotshard_control::{Notice, Probe, Probed};
 use hotshard_wire::verb::{DONE, Verb};
-use hotshard_wire::{Identity, Role, frame, region};
+use hotshard_wire::{Identity, Release, Role, frame, region};
 
 use crate::connection::{Connection, within};
 use crate::place;
@@ -35,7 +35,10 @@ async fn visit(probe: &Probe, shared: &Shared) -> io::Result<Probed> {
         Err(_) => Some(place::of(shared, &probe.address, incarnation, socket).await),
     };
     // Before the claim, so that a server which is refused stays free.
-    if connection.run(&[Verb::Read { offset: region::CLOCK, length: WORD as u32 }]).await? == [0] {
+    let words =
+        [region::CLOCK, region::RELEASE].map(|offset| Verb::Read { offset, length: WORD as u32 });
+    let [clock, release] = connection.run(&words).await?;
+    if clock == 0 {
         return Ok(Probed::Clockless);
     }
     connection.send_frame(&request(probe, incarnation)).await?;
@@ -53,7 +56,15 @@ async fn visit(probe: &Probe, shared: &Shared) -> io::Result<Probed> {
     let rack = str::from_utf8(rack.as_flattened())
         .ok()
         .and_then(|it| it.trim_end_matches('\0').parse().ok());
-    Ok(Probed::Found { incarnation, region_bytes, resolved, leaving, question, rack })
+    Ok(Probed::Found {
+        incarnation,
+        region_bytes,
+        resolved,
+        leaving,
+        question,
+        rack,
+        release: Release(release),
+    })
 }
 
 /// Its reply has the claim word as it was, the word that says whether the server is leaving, those

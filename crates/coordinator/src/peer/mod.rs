@@ -76,6 +76,9 @@ pub struct Account {
     /// As much of those two, and of its era, as is on its disk.
     pub stored: Stamp,
     pub health: Health,
+    pub release: hotshard_wire::Release,
+    /// The last entry that it has applied, and the [checksum](crate::checksums) of its state then.
+    pub checksum: Option<(LogId, u64)>,
     /// Zero if not known.
     pub cluster: u64,
     pub lineup: Lineup,

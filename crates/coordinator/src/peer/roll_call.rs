@@ -41,6 +41,7 @@ pub async fn call_roll(shared: Arc<Shared>, id: u64) -> Error {
         }
         match &outcome {
             Ok(account) if account.caller_replaced => return Error::Replaced,
+            Ok(account) if differs_from_most(&shared, id, account) => return Error::Diverged,
             Ok(_) if !answered => tracing::info!(coordinator = id, "a coordinator answers"),
             Err(error) if answered => {
                 tracing::warn!(coordinator = id, %error, "lost a coordinator")
@@ -65,4 +66,15 @@ async fn ask(shared: &Shared, client: &mut Client, id: u64) -> io::Result<Accoun
     lineup::learn(shared, id, socket, &account);
     era::adopt_anchors(shared, &account);
     Ok(account)
+}
+
+/// A fork's entries can have the same ids as this log's, so only those who deal with each other compare.
+fn differs_from_most(shared: &Shared, id: u64, account: &Account) -> bool {
+    let notes = shared.log.notes();
+    let is_same_log = account.cluster == notes.cluster
+        && account.lineup.takeover == notes.lineup.takeover
+        && lineup::may_deal(shared, id).is_ok();
+    let checksums = &mut shared.monitor.edit().checksums;
+    account.checksum.filter(|_| is_same_log).into_iter().for_each(|it| checksums.compare(id, it));
+    checksums.differing().count() > usize::from(shared.roster.voters() / 2)
 }

@@ -69,7 +69,10 @@ fn account(shared: &Shared, caller: &Hello, gossip: Option<Gossip>) -> Account {
 
 pub fn own_account(shared: &Shared) -> Account {
     let notes = shared.log.notes();
+    let checksum = shared.monitor.edit().checksums.newest();
     Account {
+        checksum,
+        release: hotshard_wire::Release::THIS,
         runs: shared.roster.runs(),
         caller_replaced: false,
         seat: shared.seat,

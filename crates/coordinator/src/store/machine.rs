@@ -89,6 +89,7 @@ impl RaftStateMachine<Types> for Machine {
                 }
             }
             self.meta.last_log_id = Some(entry.log_id);
+            self.monitor.edit().checksums.record(entry.log_id, self.state.checksum());
             if let Some(responder) = responder {
                 responder.send(());
             }

@@ -219,6 +219,35 @@ fn the_log_is_purged_and_an_empty_folder_is_filled_from_the_snapshot() {
 }
 
 #[test]
+fn a_coordinator_whose_state_differs_from_the_others_stops() {
+    let (mut group, mut witness) = (Group::serving(3), Witness::default());
+    let path = group.folder(2).join("snapshot");
+    commit_until(&group, || path.exists());
+    group.kill(2);
+    // The file has its own checksum, where in the log it was taken, and the state.
+    let mut file = fs::read(&path).unwrap();
+    let state = (8..).find_map(|at| hotshard_control::State::decode(&file[at..]).ok()).unwrap();
+    let checksum = postcard::to_stdvec(&state.checksum()).unwrap();
+    let at = file.windows(checksum.len()).position(|it| it == checksum).unwrap();
+    file[at] ^= 1;
+    let sum = xxhash_rust::xxh3::xxh3_64(&file[8..]);
+    fs::write(&path, [&sum.to_le_bytes(), &file[8..]].concat()).unwrap();
+
+    group.start(2);
+    assert!(!group.process(2).exit().success());
+    assert!(
+        fs::read_to_string(group.folder(2).with_extension("log")).unwrap().contains("Diverged")
+    );
+    witness.commit(&group);
+    group.kill(2);
+    group.wipe(2);
+    group.start_all();
+    witness.commit(&group);
+    let problems = || group.client().status().unwrap().status.problems.concat();
+    eventually("all agree", || (!problems().contains("different maps")).then_some(()));
+}
+
+#[test]
 fn a_folder_that_was_made_beforehand_is_closed_to_others() {
     let mut group = Group::new(1);
     fs::create_dir(group.folder(0)).unwrap();

@@ -159,6 +159,7 @@ impl Node {
             busy_micros: busy.as_micros() as u64,
             direct: direct.collect(),
             counters: ctx.counters,
+            release: Some(hotshard_wire::Release::THIS),
             has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys: self.hot_keys.report(&self.mirror, self.reader.copies(), ctx.now),
             copy_bytes: self.reader.copies().bytes(),

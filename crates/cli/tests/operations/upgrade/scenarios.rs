@@ -73,6 +73,7 @@ pub fn a_running_pool_and_its_dump_come_through(release: Release) {
     stored.clone().without_ids().assert_whole(&new);
     drop(new);
 
+    fails(&mut local.command("upgrade"), "hotshard-0.5.1 upgrade");
     let traffic = Traffic::start(&local, &stored);
     kill(&mut local, everything_but_the_pool());
     assert_refuses(&local, Path::new(PROGRAM), "hotshard-0.5.1 upgrade --finalize");
@@ -100,12 +101,32 @@ pub fn a_running_pool_and_its_dump_come_through(release: Release) {
     }
     restart(&mut local, coordinators());
     local.wait_serving();
+    let releases = |local: &Local, list: &str| {
+        Vec::from_iter(
+            local.json("status")[list].as_array().unwrap().iter().map(|it| it["release"].clone()),
+        )
+    };
+    eventually("each has said its release", || {
+        releases(&local, "server_list") == ["0.5 or earlier"; SERVERS]
+    });
     for index in 0..SERVERS {
+        eventually("only the old servers are left", || {
+            local.json("upgrade")["waits_for"].as_array().unwrap().len() == SERVERS - index
+        });
         stored.change(&local);
         let spend = ("budget", 100, index);
         redis::cmd("HS.SPEND").arg(spend).exec(&mut local.redis(index)).unwrap();
         replace_server(&mut local, index);
     }
+    for list in ["node_list", "server_list", "coordinators"] {
+        eventually("all run this release", || {
+            releases(&local, list) == [env!("CARGO_PKG_VERSION"); 3]
+        });
+    }
+    assert_eq!(
+        local.json("upgrade --finalize"),
+        serde_json::json!({"cluster_version": "0.6", "waits_for": []})
+    );
     stored.strings.insert("budget".into(), "600".into());
     assert_goes_on(&mut local, &mut stored);
 }

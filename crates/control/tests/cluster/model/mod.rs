@@ -346,6 +346,7 @@ impl Cluster {
                     resolved: self.has_names.then(|| ([127, 0, 0, host], 7200).into()),
                     leaving: false,
                     rack: server.rack,
+                    release: hotshard_wire::Release::THIS,
                     question: self.questions.get(&server.incarnation).copied(),
                 });
                 self.coordinators[from].control.probed(probe, result, now);
