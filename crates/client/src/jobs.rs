@@ -5,7 +5,6 @@ mod drafts;
 
 use std::collections::VecDeque;
 use std::thread;
-use std::time::Duration;
 
 use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::Moment;
@@ -21,12 +20,6 @@ use crate::mailbox::Envelope;
 use crate::metrics::Latencies;
 use crate::queue::Parcel;
 
-const LARGE: usize = Job::LARGE_WRITE;
-/// The most bytes of large writes that the node has, and that wait for their turn.
-const MOST_RUNNING: usize = 64 << 20;
-const MOST_HELD: usize = 1 << 30;
-/// The time that a write must have left after its wait for a turn.
-const LEFT: Duration = Duration::from_millis(800);
 /// So many requests of a parcel are loaded ahead.
 const FORESEEN: usize = 64;
 /// A batch is loaded this many jobs before it starts. The processor would drop most of one burst for all.
@@ -50,19 +43,6 @@ impl Request {
 }
 
 pub(crate) type WriteRequest = Request<PackedWrite>;
-
-impl WriteRequest {
-    /// Its bytes if it is large, or else zero.
-    #[inline]
-    fn large_bytes(&self) -> usize {
-        Some(self.job.length()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
-    }
-
-    /// When its wait for a turn ends.
-    fn held_until(&self) -> Moment {
-        self.deadline.at.before(LEFT)
-    }
-}
 
 /// The result of a job that never ran.
 pub(crate) fn refuse(job: Job, write_error: Error) -> Done {
@@ -104,7 +84,6 @@ impl Kind {
 
 struct Running {
     kind: Kind,
-    large_bytes: u32,
     began: Moment,
     deadline: Moment,
     draft_due: Moment,
@@ -152,13 +131,7 @@ pub(crate) struct Jobs {
     pub arrived: Vec<Envelope>,
     writes: Lists<WriteRequest>,
     others: Lists<Request>,
-    /// Large writes that wait for their turn.
-    held: VecDeque<(CallerId, WriteRequest)>,
-    held_bytes: usize,
-    /// None of those waits ends before this.
-    held_until: Moment,
     running: Ring<Running>,
-    running_bytes: usize,
     finished: Vec<(Ticket, Done)>,
     callers: Callers,
     /// No batch needs a draft before this.
@@ -187,81 +160,29 @@ impl Jobs {
         }
         self.others.first().nth(BATCHES_AHEAD).into_iter().for_each(Request::prefetch_batch);
         let (caller, request) = self.others.pop()?;
-        Some(self.start(Kind::of(&request.job), 0, caller, request))
+        Some(self.start(Kind::of(&request.job), caller, request))
     }
 
-    /// Gives the next write that may start its ticket. `is_prompt` says that the node starts writes soon.
-    /// It refuses them otherwise, and each refusal would give the next its turn to be refused.
+    /// Gives the next write its ticket.
     #[inline]
-    pub fn start_write(
-        &mut self,
-        now: Moment,
-        is_prompt: bool,
-    ) -> Option<(Ticket, PackedWrite, Deadline)> {
+    pub fn start_write(&mut self) -> Option<(Ticket, PackedWrite, Deadline)> {
         if !self.arrived.is_empty() {
             self.unpack();
         }
-        let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
-        let (caller, request) =
-            self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
-        Some(self.start(Kind::Write, request.large_bytes(), caller, request))
+        let (caller, request) = self.writes.pop()?;
+        Some(self.start(Kind::Write, caller, request))
     }
 
     #[inline]
     fn start<J>(
         &mut self,
         kind: Kind,
-        large_bytes: usize,
         caller: CallerId,
         Request { job, began, deadline, token }: Request<J>,
     ) -> (Ticket, J, Deadline) {
-        self.running_bytes += large_bytes;
-        let (large_bytes, draft_due) =
-            (large_bytes as u32, self.plan_draft(kind, began, deadline.at));
-        let running =
-            Running { kind, large_bytes, began, deadline: deadline.at, draft_due, token, caller };
+        let draft_due = self.plan_draft(kind, began, deadline.at);
+        let running = Running { kind, began, deadline: deadline.at, draft_due, token, caller };
         (Ticket(self.running.add(running)), job, deadline)
-    }
-
-    /// Also refuses the writes that have waited in vain.
-    #[inline]
-    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<(CallerId, WriteRequest)> {
-        if now >= self.held_until {
-            self.refuse_held(now, Error::TryAgain);
-        }
-        let (caller, request) = self.held.pop_front_if(|_| has_room)?;
-        self.held_bytes -= request.large_bytes();
-        Some((caller, request))
-    }
-
-    #[cold]
-    fn refuse_held(&mut self, now: Moment, error: Error) {
-        let (late, held) = self.held.drain(..).partition(|(_, it)| it.held_until() <= now);
-        self.held = held;
-        self.held_until =
-            self.held.iter().map(|(_, it)| it.held_until()).min().unwrap_or(Moment::NEVER);
-        for (caller, request) in late {
-            self.held_bytes -= request.large_bytes();
-            self.callers.end(caller, request.token, Done::Write(Err(error)));
-        }
-    }
-
-    #[inline]
-    fn next_arrived(&mut self, has_room: bool) -> Option<(CallerId, WriteRequest)> {
-        loop {
-            let (caller, request) = self.writes.pop()?;
-            let bytes = if has_room { 0 } else { request.large_bytes() };
-            if bytes == 0 {
-                return Some((caller, request));
-            }
-            if self.held_bytes >= MOST_HELD {
-                self.callers.end(caller, request.token, Done::Write(Err(Error::TryAgain)));
-                continue;
-            }
-            self.held_bytes += bytes;
-            self.held_until = self.held_until.min(request.held_until());
-            self.held.push_back((caller, request));
-        }
     }
 
     #[inline]
@@ -290,7 +211,6 @@ impl Jobs {
     fn sort_finished(&mut self) {
         for (ticket, done) in self.finished.drain(..) {
             let Some(job) = self.running.remove(ticket.0) else { continue };
-            self.running_bytes -= job.large_bytes as usize;
             self.callers.end(job.caller, job.token, done);
         }
     }
@@ -299,7 +219,6 @@ impl Jobs {
     /// it ends only at its deadline.
     pub fn abandon(&mut self) {
         self.sort_finished();
-        self.refuse_held(Moment::NEVER, Error::Unknown);
         self.unpack();
         let Self { mut writes, mut others, running, mut callers, .. } = std::mem::take(self);
         while let Some((caller, request)) = writes.pop() {
@@ -326,63 +245,5 @@ impl Jobs {
                 }
             });
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::iter;
-    use std::sync::Arc;
-
-    use hotshard_format::write::{Condition, Expiry, Outcome, Write};
-
-    use super::*;
-    use crate::mailbox::Mailbox;
-
-    #[test]
-    fn large_writes_take_turns_and_hold_up_nothing_else() {
-        let (mut jobs, mailbox, start) = (Jobs::default(), Arc::<Mailbox>::default(), Moment(0));
-        let put = |bytes, within| {
-            let (value, condition, expiry) = (vec![0; bytes], Condition::Always, Expiry::Never);
-            let write = Write::Put { value, condition, expiry, return_old: false };
-            let job = PackedWrite::new(&[], &write, Duration::ZERO).unwrap();
-            Request { job, began: start, deadline: (start + within).into(), token: 0 }
-        };
-        let started = |jobs: &mut Jobs, now| {
-            jobs.hand_back();
-            let tickets =
-                Vec::from_iter(iter::from_fn(|| jobs.start_write(now, true)).map(|it| it.0));
-            jobs.hand_back();
-            tickets
-        };
-        let parcel = |writes: Vec<_>| {
-            Parcel { writes: writes.into(), ..Parcel::default() }.sealed(mailbox.clone())
-        };
-        let [short, medium, long] = [200, 500, 1000].map(|it| LEFT + Duration::from_millis(it));
-        jobs.arrived.push(parcel((0..70).map(|_| put(1 << 20, long)).collect()));
-        let first = started(&mut jobs, start);
-        assert_eq!(first.len(), 64);
-        jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
-        assert_eq!(started(&mut jobs, start).len(), 1);
-
-        jobs.arrived.push(parcel(vec![
-            put(LARGE - 8, long),
-            put(LARGE, medium),
-            put(LARGE, short),
-        ]));
-        assert_eq!(started(&mut jobs, start).len(), 1);
-        jobs.finish(first[1], Done::Write(Ok(Outcome::default())));
-        jobs.hand_back();
-        assert!(jobs.start_write(start, false).is_none());
-        assert_eq!(started(&mut jobs, start).len(), 1);
-        assert_eq!(mailbox.take().count(), 2);
-
-        for (millis, refused) in [(199, 0), (200, 1), (499, 0), (500, 1), (999, 0), (1000, 4)] {
-            assert_eq!(started(&mut jobs, start + Duration::from_millis(millis)), []);
-            let ends = Vec::from_iter(mailbox.take());
-            assert!(ends.iter().all(|(_, end)| matches!(end, Done::Write(Err(Error::TryAgain)))));
-            assert_eq!(ends.len(), refused, "after {millis} ms");
-        }
-        assert_eq!(jobs.held_bytes, 0);
     }
 }

@@ -36,6 +36,13 @@ pub struct Head {
     /// The receiver's clock in the asks that its two leases run from, or zero.
     pub answers_lease: U64,
     pub tables_lease: U64,
+    /// The bytes of writes that the receiver may have unanswered at the sender.
+    pub credit: U32,
+    /// The bytes of the sender's writes that the receiver has yet to answer, and all that it has, modulo 2^32.
+    pub owed: U32,
+    pub answered: U32,
+    /// For how many milliseconds the sender's next write has waited for credit.
+    pub waited: U16,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
     pub flags: u8,
@@ -50,6 +57,8 @@ impl Head {
     pub const MISSED: u8 = 4;
     /// The sender's callers are looking keys up, so bulk work must leave the pool and the processors time.
     pub const LOOKS_UP: u8 = 8;
+    /// Only bulk writes wait for credit.
+    pub const BULK: u8 = 128;
 
     #[inline]
     pub fn has(&self, flag: u8) -> bool {
@@ -138,8 +147,6 @@ pub enum Message<'a> {
         key: &'a [u8],
         about: Box<AboutIds>,
     },
-    /// The write ends with [`Error::TryAgain`] because the steward's line has overflowed, and was not applied.
-    Shed(RequestId),
     /// The sender is loading about so many distinct keys, or with zero cannot tell. It only guides the tables' growth.
     Loading(u64),
     /// The write is no repeat, and was not applied because the pool is tight. It may be sent again.
@@ -179,7 +186,6 @@ impl<'a> Message<'a> {
             | Self::Page { request, .. }
             | Self::Tallies(request, _)
             | Self::Refused(request)
-            | Self::Shed(request)
             | Self::NoRoom(request)
             | Self::Failed(request, _) => Some(request),
             _ => None,

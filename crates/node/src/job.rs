@@ -63,8 +63,8 @@ pub enum Job {
 }
 
 impl Job {
-    /// Writes with this many bytes of values take turns, since a caller makes them faster than any
-    /// network takes them, and the node would refuse a burst.
+    /// Writes with this many bytes of values wait apart, since a caller makes them faster than any
+    /// network takes them.
     #[doc(hidden)]
     pub const LARGE_WRITE: usize = 64 << 10;
 

@@ -4,36 +4,6 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// How long a line of writes may be, at an origin or at a steward.
-///
-/// A long line takes up a burst. Once it has overflowed it carries no more than a short one would, and only
-/// uses up the time that its writes need to outlast their steward's eviction and recovery.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Overload {
-    until: Moment,
-}
-
-impl Overload {
-    pub const LONG_LINE: Duration = Duration::from_millis(250);
-    pub const SHORT_LINE: Duration = Duration::from_millis(100);
-    const LASTS: Duration = Duration::from_secs(1);
-
-    /// Takes note that a line has overflowed.
-    pub fn note(&mut self, now: Moment) {
-        self.until = now + Self::LASTS;
-    }
-
-    #[inline]
-    pub fn is_on(&self, now: Moment) -> bool {
-        now < self.until
-    }
-
-    #[inline]
-    pub fn longest_wait(&self, now: Moment) -> Duration {
-        if self.is_on(now) { Self::SHORT_LINE } else { Self::LONG_LINE }
-    }
-}
-
 /// Lets something happen at most once in a period, and at once the first time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Every {

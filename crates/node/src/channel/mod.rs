@@ -24,6 +24,7 @@
 
 mod agenda;
 pub mod coordinators;
+pub mod credit;
 mod datagram_path;
 mod detour;
 pub mod dial;

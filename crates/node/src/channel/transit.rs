@@ -19,18 +19,19 @@ pub struct Transit {
 }
 
 impl Transit {
-    /// `now` is on the clock that peers are shown.
+    /// Returns the round trip that the head shows, if any. `now` is on the clock that peers are shown.
     #[inline]
-    pub fn note(&mut self, head: &Head, now: Moment) {
+    pub fn note(&mut self, head: &Head, now: Moment) -> Option<Duration> {
         let [echo, assumed] = [head.echo, head.assumed].map(|it| Moment(it.get()));
         if echo == Moment::default() {
-            return;
+            return None;
         }
         let round_trip = (now - echo).saturating_sub(plus_drift(assumed - echo));
         if now - self.began >= WINDOW {
             *self = Self { least: [None, self.least[0]], began: now };
         }
         self.least[0] = Some(self.least[0].map_or(round_trip, |it| it.min(round_trip)));
+        Some(round_trip)
     }
 
     /// `None` in the first window.

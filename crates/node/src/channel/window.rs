@@ -56,6 +56,128 @@ impl<const MILLIS: u64> Window<MILLIS> {
     }
 }
 
+/// A queue *stands* once every sample has shown it for this long, as in CoDel. Jitter and the pauses of a busy
+/// host end sooner, or let some frames through at once.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// With no queue, a window grows by this many bytes a millisecond beside what is completed. That is what evens out the
+/// shares of a full link.
+const PROBE: usize = 800;
+/// What is not used of a window halves in about this time.
+const FADING: Duration = Duration::from_millis(100);
+/// A delay that outlasts so many cuts is none of this sender's making.
+const FUTILE_CUTS: u8 = 3;
+
+/// What has come back, fading with age. It does not fade while nothing comes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Carried {
+    bytes: usize,
+    faded: Moment,
+}
+
+impl Carried {
+    /// At an even rate, the sum is what comes back in `span`.
+    #[inline]
+    pub fn add(&mut self, bytes: usize, span: Duration, now: Moment) {
+        let passed = now - std::mem::replace(&mut self.faded, now);
+        self.bytes = part(self.bytes, span, span + passed) + bytes;
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        self.bytes
+    }
+}
+
+#[inline]
+fn part(bytes: usize, time: Duration, of: Duration) -> usize {
+    (bytes as f64 * time.div_duration_f64(of)) as usize
+}
+
+/// One round trip on a path.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub in_flight: usize,
+    /// Since the last sample.
+    pub completed: usize,
+    pub began: Moment,
+    pub round_trip: Duration,
+    /// The wait at the path's end, if the round trip leaves that out.
+    pub delay: Duration,
+}
+
+/// The samples since the queue was last under its target, or since the last cut.
+#[derive(Clone, Copy, Debug)]
+struct Excess {
+    since: Moment,
+    completed: usize,
+    round_trip: Duration,
+    delay: Duration,
+    cuts: u8,
+}
+
+/// Congestion control by delay: it sizes a window so that a path stays full and its queue short.
+///
+/// While the queue is under its target the window grows, as in TCP's slow start but ever less near the target, as in LEDBAT.
+/// A queue that stands over the target is cut out of the window whole, as BBR drains its own. So the length of a path and its
+/// jitter only make the window larger.
+#[derive(Clone, Copy, Debug)]
+pub struct Control {
+    size: usize,
+    sampled: Moment,
+    /// The shortest round trip ever, and the one that counts as having no queue.
+    shortest: Duration,
+    base: Duration,
+    excess: Option<Excess>,
+}
+
+impl Default for Control {
+    fn default() -> Self {
+        let (size, sampled, excess) = Default::default();
+        Self { size, sampled, shortest: Duration::MAX, base: Duration::MAX, excess }
+    }
+}
+
+impl Control {
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// With no queue, the window comes to twice what is in flight and `burst` more.
+    pub fn follow(&mut self, sample: Sample, target: Duration, burst: usize, now: Moment) {
+        let Sample { in_flight, completed, began, round_trip, delay } = sample;
+        let passed = now - std::mem::replace(&mut self.sampled, now);
+        (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
+        if let Some(room) = target.checked_sub(round_trip - self.base + delay) {
+            let growth =
+                part(completed + part(PROBE, passed, Duration::from_millis(1)), room, target);
+            let most = 2 * in_flight + burst;
+            self.size = match self.size.checked_sub(most) {
+                Some(unused) => most + part(unused, FADING, FADING + passed),
+                None => most.min(self.size + growth),
+            };
+            return self.excess = None;
+        }
+        let fresh = |cuts| Excess { since: now, completed: 0, round_trip, delay, cuts };
+        let Some(excess) = &mut self.excess else { return self.excess = Some(fresh(0)) };
+        excess.completed += completed;
+        (excess.round_trip, excess.delay) =
+            (excess.round_trip.min(round_trip), excess.delay.min(delay));
+        // Only a round trip that began since can show that the queue stands, or that the last cut was not enough.
+        if now - excess.since < INTERVAL || began < excess.since {
+            return;
+        }
+        // It aims below the base, so that a queue which was once taken for distance is found out.
+        let queue = excess.round_trip - self.shortest + excess.delay;
+        let queued = part(excess.completed, queue, now - excess.since);
+        self.size = self.size.min(in_flight.saturating_sub(queued));
+        if excess.cuts == FUTILE_CUTS {
+            self.base = excess.round_trip;
+        }
+        *excess = fresh((excess.cuts + 1) % (FUTILE_CUTS + 1));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;

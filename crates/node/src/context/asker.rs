@@ -36,11 +36,6 @@ impl Asker {
         ctx.large_replies.has_room(&mut ctx.peers, self.peer, made)
     }
 
-    /// Refuses a write, and so tells its origin to keep its own line short too.
-    pub fn shed(self, ctx: &mut Context) {
-        ctx.peers.send_patiently(self.peer, &Message::Shed(self.request));
-    }
-
     /// Has a write wait for room at its origin, where it holds up no delete or repeat of its key.
     pub fn hand_back(self, ctx: &mut Context) {
         ctx.peers.send_patiently(self.peer, &Message::NoRoom(self.request));

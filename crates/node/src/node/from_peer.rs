@@ -12,6 +12,7 @@ use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
 use super::Node;
+use crate::channel::credit::Conditions;
 use crate::channel::session::{Peer, Way};
 use crate::context::asker::Asker;
 use crate::context::proof::Held;
@@ -60,8 +61,11 @@ impl Node {
     fn leases_heard(&mut self, peer: Peer, head: &Head) {
         let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
+        let (delay, members) = (self.life.steward.write_delay(ctx), ctx.peers.len());
         let Some(session) = ctx.peers.session(peer) else { return };
-        session.transit.note(head, shown);
+        if let Some(round_trip) = session.transit.note(head, shown) {
+            session.credit.hear(head, Conditions { now: shown, round_trip, delay, members });
+        }
         if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
             // The writes that this makes overdue lose only a round trip.
             ctx.cutoff.raise(shown);
@@ -149,7 +153,6 @@ impl Node {
             | Message::Value { request, .. }
             | Message::Page { request, .. }
             | Message::Refused(request)
-            | Message::Shed(request)
             | Message::NoRoom(request)
             | Message::Failed(request, _) => self.origin.replied(ctx, request, message),
         }

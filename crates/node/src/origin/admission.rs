@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-use crate::pace::{Every, Overload};
+use crate::pace::Every;
 
 /// The weight that may be under way at once. One lookup weighs 1.
 const WINDOW: usize = 8192;
@@ -21,33 +21,21 @@ const TOTAL: usize = 1 << 19;
 /// The weight that may wait for silent stewards, beside all that.
 const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
-const QUEUE: Duration = Overload::LONG_LINE;
+const QUEUE: Duration = Duration::from_millis(250);
 
-pub const CLASSES: usize = 5;
+pub const CLASSES: usize = 2;
 
 /// Each class of jobs has its own [`Admission`], and they start in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Lookups, scans and the live writes that need no space in the pool.
+    /// Lookups and scans.
     Light,
-    /// The other live writes.
-    Stores,
-    Bulk,
     /// The batches of callers with many lookups under way, behind which the others should not wait.
     Deep,
-    /// The writes with ids in a tight pool. Each goes to its steward once, in case it is a repeat.
-    Repeats,
 }
 
 impl Class {
-    pub const ALL: [Self; CLASSES] =
-        [Self::Light, Self::Stores, Self::Bulk, Self::Deep, Self::Repeats];
-
-    /// Whether its jobs are the writes that can overload a log.
-    #[inline]
-    pub fn fills_logs(self) -> bool {
-        matches!(self, Self::Stores | Self::Bulk | Self::Repeats)
-    }
+    pub const ALL: [Self; CLASSES] = [Self::Light, Self::Deep];
 }
 
 impl Index<Class> for [Admission; CLASSES] {
@@ -76,10 +64,6 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub fn weight(self) -> usize {
-        self.weight
-    }
-
     pub fn has_started(self) -> bool {
         self.started.is_some()
     }
@@ -101,14 +85,12 @@ impl Pass {
 pub struct Quota(usize);
 
 impl Quota {
-    /// In saturation each class gets as much, so that none crowds out another.
-    pub const LEAST: [usize; CLASSES] = [LEAST_QUOTA; CLASSES];
+    pub const LEAST: usize = LEAST_QUOTA;
 
-    /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
-    /// Bulk writes get the least while the thread is `shared` with lookups.
-    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; CLASSES] {
+    /// The next poll's, for each class.
+    pub fn next(&mut self, behind: bool) -> usize {
         self.0 = if behind { self.0 / 2 } else { self.0 + self.0 / 4 }.clamp(LEAST_QUOTA, WINDOW);
-        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }, self.0, LEAST_QUOTA]
+        self.0
     }
 }
 
@@ -148,12 +130,6 @@ impl Admission {
         left_over.map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 
-    /// Whether it has jobs under way and no long queue. Once it has one, its jobs are late anyway,
-    /// and sparing the thread for them would only starve the other class.
-    pub fn is_busy_and_prompt(&self, now: Moment) -> bool {
-        self.started > 0 && self.delay(now) < QUEUE / 5
-    }
-
     /// The weight of its jobs, started or not.
     #[inline]
     pub fn weight(&self) -> usize {
@@ -171,11 +147,6 @@ impl Admission {
             (self.young, self.period) = ([0, self.young[0]], self.period + 1);
         }
         self.can_start().then(|| self.waiting.pop_front())?.map(|(id, _)| id)
-    }
-
-    /// The jobs that wait, the next one first.
-    pub fn line(&self) -> impl Iterator<Item = u64> + Clone {
-        self.waiting.iter().map(|&(id, _)| id)
     }
 
     pub fn can_start(&self) -> bool {
@@ -217,12 +188,6 @@ impl Admission {
         self.waiting.retain(|&(id, _)| is_running(id));
     }
 
-    /// Whether a whole window waits for a start.
-    #[inline]
-    pub fn has_long_queue(&self) -> bool {
-        self.total - self.started >= WINDOW
-    }
-
     pub fn has_queue(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -252,14 +217,12 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::write::Write;
-
     use super::*;
     use crate::channel::pool::Pool;
     use crate::context::Context;
     use crate::origin::Origin;
     use crate::steward::Steward;
-    use crate::{Config, Job, Ticket};
+    use crate::{Config, Ticket};
 
     const MS: u64 = 1_000_000;
 
@@ -281,12 +244,9 @@ mod tests {
     #[test]
     fn polls_start_less_while_the_steward_is_behind_and_then_recover() {
         let mut quota = Quota(WINDOW);
-        let behind: Vec<_> = (0..6).map(|_| quota.next(true, false)[0]).collect();
+        let behind: Vec<_> = (0..6).map(|_| quota.next(true)).collect();
         assert_eq!(behind, [4096, 2048, 1024, 512, LEAST_QUOTA, LEAST_QUOTA]);
-        assert_eq!(
-            (0..20).map(|_| quota.next(false, true)).max(),
-            Some([WINDOW, WINDOW / 2, LEAST_QUOTA, WINDOW, LEAST_QUOTA])
-        );
+        assert_eq!((0..20).map(|_| quota.next(false)).max(), Some(WINDOW));
     }
 
     #[test]
@@ -309,25 +269,13 @@ mod tests {
         for (lag, starts_all) in [(1, true), (20, false)] {
             let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
             (ctx.pool, ctx.lag) = (Pool::answering(8, 15), Duration::from_millis(lag));
-            for nth in 0..300 {
-                let write = Write::Delete { return_old: false };
-                let job = Job::Write { key: b"key".into(), write };
+            for nth in 0..9 {
+                let job = crate::origin::stalled::tests::batch();
                 origin.submit(ctx, Ticket(nth), job, Moment::NEVER, true);
             }
             origin.quota = Quota(WINDOW);
             origin.start_round(ctx, false);
             assert_eq!(!origin.admissions.iter().any(Admission::has_queue), starts_all);
         }
-    }
-
-    #[test]
-    fn a_class_with_a_long_queue_is_not_yielded_to() {
-        let mut admission = Admission::default();
-        let mut first = admission.admit(1, WINDOW, Moment(0), Moment::NEVER).unwrap();
-        assert_eq!(admission.next(Moment(0)), Some(1));
-        admission.start(&mut first);
-        admission.admit(2, 1, Moment(0), Moment::NEVER).unwrap();
-        assert!(admission.is_busy_and_prompt(Moment(5 * MS)));
-        assert!(!admission.is_busy_and_prompt(Moment(100 * MS)));
     }
 }

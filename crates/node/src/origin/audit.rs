@@ -11,7 +11,7 @@ impl Origin {
         jobs.extend(self.jobs.iter().map(|(id, running)| (running.work.class(), id, running)));
         for (class, admission) in Class::ALL.into_iter().zip(&self.admissions) {
             let own = jobs.iter().filter(|job| job.0 == class);
-            admission.audit(own.map(|&(_, id, running)| (id, running.pass)));
+            admission.audit(own.filter_map(|&(_, id, running)| Some((id, running.pass?))));
         }
         self.large.audit(|job| self.jobs.contains_key(job));
 
@@ -21,26 +21,24 @@ impl Origin {
             running.is_some_and(|running| matches!(running.work, Work::Write(_)))
         };
         let mut to_send = FxHashSet::default();
-        for &request in self.backlog.iter().filter(|&&it| is_write(it)) {
+        let waiting = self.lines.audit().chain(self.new_writes.iter().copied());
+        let listed = self.backlog.iter().copied().chain(waiting.map(|id| request_of(id, 0)));
+        for request in listed.filter(|&it| is_write(it)) {
             assert!(to_send.insert(request), "a write is listed once");
         }
         for (_, id, running) in jobs {
             if let Work::Write(writing) = &running.work {
-                let places = [
-                    !running.pass.has_started(),
-                    to_send.contains(&request_of(id, 0)),
-                    writing.steward.is_some(),
-                ];
-                let count = places.into_iter().filter(|&is_there| is_there).count();
-                assert_eq!(count, 1, "a write is queued, listed or sent: {places:?}");
+                let is_listed = to_send.contains(&request_of(id, 0));
+                assert!(is_listed != writing.steward.is_some(), "a write is listed or sent");
             }
         }
     }
 
-    pub fn strains(&self) -> [(&'static str, bool); 3] {
+    pub fn strains(&self) -> [(&'static str, bool); 4] {
         let queues = self.admissions.iter().any(|admission| admission.has_queue());
         [
             ("jobs queued for admission", queues),
+            ("writes waiting for credit", self.lines.lack_credit()),
             ("large reads queued", self.large.has_queue()),
             ("shedding batches", self.shedding.is_on()),
         ]

@@ -139,12 +139,8 @@ impl Origin {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::write::Write;
-    use hotshard_map::Space;
-
     use super::super::stalled::tests::with_dead_steward;
     use super::*;
-    use crate::pace::Overload;
     use crate::{Job, Lookups, Ticket};
 
     const MILLI: Duration = Duration::from_millis(1);
@@ -202,54 +198,8 @@ mod tests {
             submit(&mut origin, ctx, [1, 0], ctx.now + 10 * MILLI);
             origin.start_round(ctx, false);
             let short = origin.jobs.iter().find(|(_, job)| job.ticket == Ticket(1));
-            assert!(short.is_some_and(|(_, job)| job.pass.has_started()), "{batch:?}");
+            assert!(short.is_some_and(|(_, job)| job.pass.unwrap().has_started()), "{batch:?}");
             origin.audit();
-        }
-    }
-
-    #[test]
-    fn in_an_overload_old_writes_are_refused_and_take_no_young_one_s_turn() {
-        for patience in [Duration::ZERO, 100 * MILLI] {
-            let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
-            for ticket in 0..=1000 {
-                ctx.now = ctx.now + 2 * Overload::SHORT_LINE * u32::from(ticket == 1000);
-                let job = Job::Write { key: b"key".into(), write: Write::Increment(1) };
-                origin.submit(ctx, Ticket(ticket), job.yielding(patience), Moment::NEVER, true);
-            }
-            origin.overload.note(ctx.now);
-            origin.start_round(ctx, true);
-            assert_eq!((origin.done.len(), origin.backlog.iter().count()), (1000, 1));
-        }
-    }
-
-    /// The line that a shortage leaves is no sign of an overload.
-    #[test]
-    fn puts_that_waited_for_room_go_on_when_it_comes() {
-        let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
-        for millis in 0..510 {
-            ctx.now = ctx.now + MILLI;
-            ctx.map.globals.space = if millis < 500 { Space::Tight } else { Space::Ample };
-            for _ in 0..12 {
-                let job = Job::Write { key: b"key".into(), write: Write::Increment(1) };
-                origin.submit(ctx, Ticket(millis), job, Moment::NEVER, true);
-            }
-            origin.start_round(ctx, false);
-        }
-        assert!(origin.done.iter().all(|(ticket, _)| ticket.0 > 250), "refused with room");
-    }
-
-    #[test]
-    fn in_an_overload_a_delete_that_was_held_back_for_long_is_refused() {
-        for (is_overloaded, waited, refused) in [(true, 300, 1), (true, 200, 0), (false, 300, 0)] {
-            let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
-            let job = Job::Write { key: b"key".into(), write: Write::Delete { return_old: false } };
-            origin.submit(ctx, Ticket(0), job, Moment::NEVER, true);
-            ctx.now = ctx.now + waited * MILLI;
-            if is_overloaded {
-                origin.overload.note(ctx.now);
-            }
-            origin.start_round(ctx, false);
-            assert_eq!(origin.done.len(), refused);
         }
     }
 

@@ -5,12 +5,12 @@ mod admission;
 mod audit;
 mod backlog;
 mod large_reads;
+mod lines;
 mod lookup;
 mod orphans;
 mod scan;
 mod shared_reads;
 mod shedding;
-mod shortage;
 mod stalled;
 mod write;
 
@@ -30,16 +30,16 @@ use rustc_hash::FxHashMap;
 use self::admission::{Admission, CLASSES, Class, Pass, Quota};
 use self::backlog::{Backlog, FIRST_SLICE, Pause};
 use self::large_reads::{LARGE, LargeReads};
+use self::lines::Lines;
 use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
-use self::shortage::Shortage;
 use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
+use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::pace::Overload;
 use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
@@ -59,7 +59,8 @@ struct Running {
     ticket: Ticket,
     arrived: Moment,
     deadline: Moment,
-    pass: Pass,
+    /// A write needs none.
+    pass: Option<Pass>,
     work: Work,
 }
 
@@ -78,7 +79,7 @@ enum Work {
     Scan(Box<Scanning>),
 }
 
-/// Each part of a job is in exactly one place at a time: with a peer, in the pool, or in the backlog.
+/// Each part of a job is in exactly one place at a time: with a peer, in the pool, in a line, or in the backlog.
 #[derive(Default)]
 pub struct Origin {
     jobs: Ring<Running>,
@@ -87,13 +88,15 @@ pub struct Origin {
     admissions: [Admission; CLASSES],
     quota: Quota,
     shedding: Shedding,
-    overload: Overload,
-    shortage: Shortage,
     /// As of the last round.
     is_saturated: bool,
     stalls: Stalls,
     /// No job's deadline comes before this.
     next_deadline: Moment,
+    /// The writes that have come since the last round, and those that wait for their stewards.
+    new_writes: Vec<u64>,
+    lines: Lines,
+    writes: usize,
     backlog: Backlog,
     shared: SharedReads,
     large: LargeReads,
@@ -124,7 +127,8 @@ impl Origin {
     }
 
     pub fn jobs(&self) -> Jobs {
-        let any_started = self.admissions.iter().any(Admission::has_started);
+        let any_started = self.admissions.iter().any(Admission::has_started)
+            || self.writes > self.new_writes.len();
         Jobs { under_way: self.jobs.len(), any_started, all_single: self.batches == 0 }
     }
 
@@ -172,31 +176,21 @@ impl Origin {
     ) {
         let id = self.jobs.next_id();
         let line = &mut self.admissions[work.class()];
-        // It would be refused at its turn, with so many others that the lease could run out meanwhile.
-        let is_hopeless = self.is_saturated
-            && self.overload.is_on(ctx.now)
-            && work.class().fills_logs()
-            && line.has_long_queue();
-        match (open && !is_hopeless).then(|| line.admit(id, weight, ctx.now, deadline)).flatten() {
-            Some(pass) => {
-                self.batches += usize::from(work.is_batch());
-                let running = Running { ticket, arrived: ctx.now, deadline, pass, work };
-                self.jobs.insert(id, running);
-                self.next_deadline = self.next_deadline.min(deadline);
-                ctx.scheduler.job_arrived(
-                    self.jobs.len() + self.with_reader.batches,
-                    ctx.now,
-                    deadline,
-                );
-            }
-            None => {
-                let class = work.class();
-                if open && class.fills_logs() && !self.shortage.explains_line(class, ctx.now) {
-                    self.overload.note(ctx.now);
-                }
-                self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
+        match open.then(|| line.admit(id, weight, ctx.now, deadline)).flatten() {
+            None => self.done.push((ticket, failed(ctx, work, Error::TryAgain))),
+            pass => {
+                self.insert(ctx, id, Running { ticket, arrived: ctx.now, deadline, pass, work })
             }
         }
+    }
+
+    #[inline(always)]
+    fn insert(&mut self, ctx: &mut Context, id: u64, running: Running) {
+        let deadline = running.deadline;
+        self.batches += usize::from(running.work.is_batch());
+        self.jobs.insert(id, running);
+        self.next_deadline = self.next_deadline.min(deadline);
+        ctx.scheduler.job_arrived(self.jobs.len() + self.with_reader.batches, ctx.now, deadline);
     }
 
     /// Whether an overload leaves room for a new batch, here or in the reader.
@@ -228,11 +222,10 @@ impl Origin {
     /// Starts the jobs that there is room for, and sends again what was turned away. Says whether
     /// there was any. `behind` says that this node's steward has left writes or relocations undone.
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
-        let (mut any, mut started) = (false, 0);
+        let (mut any, mut started) = (self.send_writes(ctx), 0);
         self.set_stalled_aside(ctx);
-        self.follow_shortage(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
-        let [others, _, _, deep, _] = &mut self.admissions;
+        let [others, deep] = &mut self.admissions;
         self.shedding.watch(
             queueing,
             others.weight() + deep.weight() + self.with_reader.shallow + self.with_reader.deep,
@@ -240,17 +233,15 @@ impl Origin {
         );
         let is_congested = ctx.pool.is_congested(ctx.now);
         (others.held_back, deep.held_back) = (is_congested, is_congested);
-        let shared = self.with_reader.shallow > 0 || others.is_busy_and_prompt(ctx.now);
         self.is_saturated = ctx.is_saturated();
         // A steward works in bursts, and a round that meets one says nothing of whether it keeps up.
         let behind = !std::mem::take(&mut ctx.has_caught_up) && behind;
-        let quota = if self.is_saturated { Quota::LEAST } else { self.quota.next(behind, shared) };
-        for (class, mut left) in Class::ALL.into_iter().zip(quota) {
-            let mut loaded = 0;
+        let quota = if self.is_saturated { Quota::LEAST } else { self.quota.next(behind) };
+        for class in Class::ALL {
+            let mut left = quota;
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
-                loaded = if loaded > 0 { loaded - 1 } else { self.prefetch_writes(ctx, class) };
                 let weight = self.start(ctx, id);
                 (left, started, any) =
                     (left.saturating_sub(weight), started + weight.min(FIRST_SLICE), true);
@@ -266,7 +257,10 @@ impl Origin {
 
     /// When a round would have something to do even if nothing comes in.
     pub fn wants_round(&self) -> Moment {
-        if self.admissions.iter().any(Admission::can_start) {
+        if self.admissions.iter().any(Admission::can_start)
+            || !self.new_writes.is_empty()
+            || self.lines.has_news
+        {
             return Moment::default();
         }
         self.backlog.wants_round().min(self.next_stall_search())
@@ -277,20 +271,11 @@ impl Origin {
         self.backlog.nudge();
     }
 
-    /// Returns the job's weight, unless it has ended at once. Refusals must not use up a round, or every write of a
-    /// long line would be too old by its turn.
+    /// Returns the job's weight.
     fn start(&mut self, ctx: &mut Context, id: u64) -> usize {
-        let Some(running) = self.jobs.get_mut(id) else { return 0 };
-        let weight = self.admissions[running.work.class()].start(&mut running.pass);
-        let is_write = matches!(running.work, Work::Write(_));
-        // A light write is held back with the lookups, and may have too little time left to outlast a failover.
-        let is_too_old = (self.is_saturated || self.overload.is_on(ctx.now))
-            && running.work.class() == Class::Light
-            && ctx.now - running.arrived > Overload::LONG_LINE;
+        let Some(running @ Running { pass: Some(_), .. }) = self.jobs.get_mut(id) else { return 0 };
+        let weight = self.admissions[running.work.class()].start(running.pass.as_mut().unwrap());
         match &mut running.work {
-            Work::Write(_) if is_too_old => {
-                self.finish(id, |work| failed(ctx, work, Error::TryAgain));
-            }
             Work::Lookups(lookups) => {
                 if let Some(patience) =
                     ctx.peers.outworn_patience(running.deadline - running.arrived)
@@ -301,7 +286,7 @@ impl Origin {
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),
         }
-        if is_write && !self.jobs.contains_key(id) { 0 } else { weight }
+        weight
     }
 
     /// Asks for the open keys of a batch for the first time, or for a slice of them.
@@ -329,22 +314,12 @@ impl Origin {
     /// Sends one part of a job, or puts it off.
     fn send(&mut self, ctx: &mut Context, request: RequestId) {
         let Some(running) = self.jobs.get_mut(split(request).0) else { return };
-        if self.overload.is_on(ctx.now)
-            && running.work.class().fills_logs()
-            && !running.pass.is_aside()
-            && self.shortage.wait_with_room(running.arrived, ctx.now) > Overload::SHORT_LINE
-        {
-            return self.written(ctx, request, Err(Error::TryAgain));
-        }
         let sent = match &mut running.work {
             Work::Lookups(lookups) => {
                 self.candidates.remove(&request);
                 lookup::ask(ctx, &mut self.shared, lookups, request)
             }
-            Work::Write(writing) => match writing.send(ctx, request, running.deadline) {
-                Ok(sent) => sent,
-                Err(error) => return self.written(ctx, request, Err(error)),
-            },
+            Work::Write(_) => return self.route(ctx, split(request).0),
             Work::Scan(_) => return self.send_scan(ctx, request),
         };
         if !sent {
@@ -356,6 +331,9 @@ impl Origin {
     fn retry(&mut self, ctx: &mut Context, request: RequestId) {
         let (id, part) = split(request);
         let Some(running) = self.jobs.get_mut(id) else { return };
+        if let Work::Write(writing) = &mut running.work {
+            self.lines.has_news |= writing.take_back(ctx);
+        }
         running.work.unsend(part);
         self.next_deadline = self.next_deadline.min(running.deadline);
         ctx.counters.retries += 1;
@@ -367,7 +345,10 @@ impl Origin {
         let running = self.jobs.remove(id)?;
         self.batches -= usize::from(running.work.is_batch());
         self.large.job_ended(id);
-        self.admissions[running.work.class()].finish(running.pass);
+        match running.pass {
+            Some(pass) => self.admissions[running.work.class()].finish(pass),
+            None => self.writes -= 1,
+        }
         Some(running)
     }
 
@@ -431,10 +412,6 @@ impl Origin {
             }
             Message::Written(_, outcome) => self.written(ctx, request, Ok(outcome.into_owned())),
             Message::Failed(_, error) => self.written(ctx, request, Err(error)),
-            Message::Shed(_) => {
-                self.overload.note(ctx.now);
-                self.written(ctx, request, Err(Error::TryAgain));
-            }
             Message::NoRoom(_) => self.wait_for_room(ctx, request),
             Message::Page { whole, keys, slots, next, .. } => {
                 self.page(ctx, request, scan::Reply { whole, keys, slots: &slots, next });
@@ -492,7 +469,7 @@ impl Origin {
         for (_, running) in self.jobs.iter_mut() {
             if let Work::Write(Writing { steward: Some(steward), in_doubt, .. }) = &mut running.work
             {
-                *steward = Incarnation::default();
+                *steward = Peer::default();
                 *in_doubt =
                     if upheld(Rule::UnknownAtDeadline) { running.deadline } else { ctx.now };
                 self.next_deadline = self.next_deadline.min(*in_doubt);
@@ -506,9 +483,6 @@ impl Origin {
 impl Work {
     fn class(&self) -> Class {
         match self {
-            Self::Write(writing) if writing.skips_line => Class::Repeats,
-            Self::Write(writing) if writing.write.patience > 0 => Class::Bulk,
-            Self::Write(writing) if writing.write.stores => Class::Stores,
             Self::Lookups(lookups) if lookups.depth() > SHALLOW => Class::Deep,
             _ => Class::Light,
         }
@@ -539,7 +513,9 @@ impl Work {
                     lookups.asked(part).is_some_and(|asked| { asked.steward } == steward)
                 })
                 .collect(),
-            Self::Write(writing) => Vec::from_iter((writing.steward == Some(steward)).then_some(0)),
+            Self::Write(writing) => {
+                Vec::from_iter(writing.steward.filter(|it| it.incarnation == steward).map(|_| 0))
+            }
             Self::Scan(scanning) => scanning.parts_sent_to(steward),
         }
     }
@@ -551,7 +527,8 @@ fn failed(ctx: &mut Context, work: Work, error: Error) -> Done {
             ctx.counters.lookups_unavailable += lookups.unanswered() as u64;
             Done::Lookups(lookups)
         }
-        Work::Write(_) => {
+        Work::Write(mut writing) => {
+            writing.take_back(ctx);
             ctx.counters.writes_refused += u64::from(error == Error::TryAgain);
             ctx.counters.writes_unknown += u64::from(error == Error::Unknown);
             Done::Write(Err(error))

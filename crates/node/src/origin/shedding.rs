@@ -3,7 +3,7 @@
 //! Queues at stewards and memory servers are first come, first served. If they were left to grow, every
 //! batch would be late, and all the work done for it wasted. So once they have taken a good part of the
 //! callers' time for a while, the origin keeps a *window* on its lookups under way, which shrinks until
-//! the queues are short again. If that lasts, live writes are taken in the same proportion as batches.
+//! the queues are short again.
 //!
 //! Only replies are timed. A steward that has stopped sends none, so it makes nobody lose the answers
 //! of the others.
@@ -24,9 +24,6 @@ const LEAST_KEPT: f64 = 0.75;
 const LEAST_WINDOW: usize = 64;
 /// So many lookups are less work than the least target, for all who serve them together. Refusing them relieves nobody.
 const HARMLESS: usize = 256;
-/// Writes can wait out a stall, so they are refused only once the window has held the queues short for
-/// this long without falling to its least. That shows that this node's own load is what fills them.
-const LASTING: Duration = Duration::from_millis(250);
 /// A batch with this many times the usual time can wait for the queues.
 const UNHURRIED: f64 = 4.0;
 /// Averages are over about this many batches.
@@ -49,15 +46,8 @@ struct Limit {
     /// That of the batches for whose sake it began.
     haste: f64,
     last_refusal: Moment,
-    /// When the window began, or was last at its least.
-    proved_from: Moment,
-    refuses_writes: bool,
     /// The most that was under way since the last step, when a batch came that need not fit the window.
     bypassed: usize,
-    /// The share of recent batches that were taken.
-    share: f64,
-    /// The part of a write that may be taken.
-    credit: f64,
 }
 
 impl Shedding {
@@ -77,25 +67,9 @@ impl Shedding {
             return true;
         }
         let takes = under_way < limit.window.max(HARMLESS);
-        limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
-            // A pause of this whole process proves nothing.
-            let is_unbroken = now - std::mem::replace(&mut limit.last_refusal, now) < CALM;
-            limit.proved_from = if is_unbroken { limit.proved_from } else { now };
-            limit.refuses_writes |= now - limit.proved_from >= LASTING;
+            limit.last_refusal = now;
         }
-        takes
-    }
-
-    /// Whether to take a live write. One that waited instead would add to a backlog, and that would
-    /// keep batches late for long after the excess. Writes with little weight `under_way` fill no queue.
-    #[inline]
-    pub fn takes_write(&mut self, under_way: usize) -> bool {
-        let applies = |limit: &&mut Limit| limit.refuses_writes && under_way >= LEAST_WINDOW;
-        let Some(limit) = self.limit.as_mut().filter(applies) else { return true };
-        limit.credit += limit.share;
-        let takes = limit.credit > 0.0;
-        limit.credit -= f64::from(u8::from(takes));
         takes
     }
 
@@ -125,22 +99,11 @@ impl Shedding {
         } else if queueing < before || queueing == before && !self.is_on() {
             // The queues are draining, after the last step or after a stall.
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
-            let first = Limit {
-                window: under_way,
-                haste: self.haste,
-                last_refusal: now,
-                proved_from: now,
-                refuses_writes: false,
-                bypassed: 0,
-                share: 1.0,
-                credit: 0.0,
-            };
+            let first =
+                Limit { window: under_way, haste: self.haste, last_refusal: now, bypassed: 0 };
             let limit = self.limit.get_or_insert(first);
             let kept = target.div_duration_f64(queueing).sqrt().max(LEAST_KEPT);
             limit.window = LEAST_WINDOW.max((limit.window as f64 * kept) as usize);
-        }
-        if let Some(limit) = self.limit.as_mut().filter(|limit| limit.window <= 2 * LEAST_WINDOW) {
-            limit.proved_from = now;
         }
     }
 }
@@ -149,20 +112,15 @@ impl Shedding {
 mod tests {
     use std::collections::VecDeque;
 
-    use hotshard_format::write::Write;
-
     use super::*;
-    use crate::context::Context;
-    use crate::origin::Origin;
-    use crate::{Config, Job, Ticket};
 
     const BATCH: usize = 20;
     const TIME: Duration = Duration::from_millis(12);
 
-    /// For each millisecond, so many batches and writes arrive, and a queue serves so many batches.
-    /// Returns the batches that were on time and refused, and the writes that were taken.
-    fn run(shedding: &mut Shedding, steps: impl Iterator<Item = (usize, usize)>) -> [usize; 3] {
-        let (mut queue, mut delay, mut counts) = (VecDeque::new(), Duration::ZERO, [0; 3]);
+    /// For each millisecond, so many batches arrive, and a queue serves so many batches.
+    /// Returns the batches that were on time and refused.
+    fn run(shedding: &mut Shedding, steps: impl Iterator<Item = (usize, usize)>) -> [usize; 2] {
+        let (mut queue, mut delay, mut counts) = (VecDeque::new(), Duration::ZERO, [0; 2]);
         for (millis, (offered, served)) in (1..).zip(steps) {
             let now = Moment::default() + Duration::from_millis(millis);
             for _ in 0..offered {
@@ -170,7 +128,6 @@ mod tests {
                     true => queue.push_back(now),
                     false => counts[1] += 1,
                 }
-                counts[2] += usize::from(shedding.takes_write(queue.len() * BATCH));
             }
             shedding.watch(|| delay, queue.len() * BATCH, now);
             for arrived in queue.drain(..served.min(queue.len())) {
@@ -182,16 +139,16 @@ mod tests {
     }
 
     #[test]
-    fn twice_the_capacity_leaves_most_of_it_on_time_with_writes_in_proportion() {
-        let [on_time, _, writes] = run(&mut Shedding::default(), (0..2000).map(|_| (20, 10)));
-        assert!(on_time >= 18_000 && (19_000..24_000).contains(&writes), "{on_time} {writes}");
+    fn twice_the_capacity_leaves_most_of_it_on_time() {
+        let [on_time, _] = run(&mut Shedding::default(), (0..2000).map(|_| (20, 10)));
+        assert!(on_time >= 18_000, "{on_time}");
     }
 
     #[test]
     fn a_hiccup_turns_nothing_away() {
         let steps = (0..1000).map(|millis| (5, if millis % 200 < 10 { 0 } else { 10 }));
-        let [_, refused, writes] = run(&mut Shedding::default(), steps);
-        assert_eq!((refused, writes), (0, 5000));
+        let [_, refused] = run(&mut Shedding::default(), steps);
+        assert_eq!(refused, 0);
     }
 
     #[test]
@@ -204,19 +161,6 @@ mod tests {
             let queueing = if millis < 100 { millis / 95 * 3000 } else { (400 - millis) / 2 * 100 };
             shedding.watch(|| Duration::from_micros(queueing), 300, now);
         }
-    }
-
-    #[test]
-    fn a_host_that_stalls_again_and_again_costs_no_write() {
-        let mut shedding = Shedding::default();
-        for millis in 1..2000 {
-            let now = Moment::default() + Duration::from_millis(millis);
-            shedding.takes_batch(Duration::from_millis(2), 300, now);
-            let stall = Duration::from_millis((millis % 120).saturating_sub(40));
-            shedding.watch(|| stall, 300, now);
-            assert!(shedding.takes_write(500));
-        }
-        assert!(shedding.is_on());
     }
 
     #[test]
@@ -237,18 +181,6 @@ mod tests {
     }
 
     #[test]
-    fn a_bulk_write_starts_however_long_batches_are_turned_away() {
-        let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
-        run(&mut origin.shedding, (0..500).map(|_| (20, 10)));
-        ctx.now = Moment::default() + Duration::from_millis(500);
-        let write = Write::Delete { return_old: false };
-        let job = Job::Write { key: b"bulk".into(), write }.yielding(TIME);
-        origin.submit(ctx, Ticket(0), job, Moment::NEVER, true);
-        assert!(origin.start_round(ctx, false), "the write was held back");
-        assert!(origin.shedding.is_on());
-    }
-
-    #[test]
     fn batches_that_can_wait_do_not_keep_the_others_out_once_the_queues_are_short() {
         let mut shedding = Shedding::default();
         run(&mut shedding, (0..500).map(|_| (20, 10)));
@@ -262,11 +194,10 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_that_can_wait_and_a_few_writes_are_taken() {
+    fn a_batch_that_can_wait_is_taken() {
         let mut shedding = Shedding::default();
         run(&mut shedding, (0..500).map(|_| (20, 10)));
         let takes = [TIME, 100 * TIME].map(|time| shedding.takes_batch(time, 9999, Moment(0)));
         assert_eq!(takes, [false, true]);
-        assert!((0..100).all(|_| shedding.takes_write(LEAST_WINDOW - 1)));
     }
 }

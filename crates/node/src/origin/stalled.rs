@@ -10,7 +10,7 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use rustc_hash::FxHashMap;
 
-use super::{LARGE, Origin, Work, failed};
+use super::{LARGE, Origin, Running, Work, failed};
 use crate::channel::peers::FOREBODING;
 use crate::channel::session::CONFIRM;
 use crate::context::Context;
@@ -39,7 +39,7 @@ enum Holder {
 }
 
 impl Origin {
-    /// Sets such jobs aside. When too many are, the rest end as refused, unless they may have applied.
+    /// Sets such jobs aside. When too many are, the rest end as refused.
     pub(super) fn set_stalled_aside(&mut self, ctx: &mut Context) {
         if self.jobs.is_empty() || ctx.now < self.stalls.searched + self.search_gap() {
             return;
@@ -55,18 +55,18 @@ impl Origin {
             return;
         }
         let mut refused = Vec::new();
-        for (id, running) in self.jobs.iter_mut().filter(|(_, it)| it.pass.is_under_way()) {
-            if running.work.waits_only_for(&silent, ctx) {
-                let class = &mut self.admissions[running.work.class()];
-                if class.has_room_aside() || running.work.may_have_applied() {
-                    class.set_aside(&mut running.pass);
+        for (id, Running { pass, work, .. }) in self.jobs.iter_mut() {
+            if let Some(pass) = pass.as_mut().filter(|it| it.is_under_way())
+                && work.waits_only_for(&silent, ctx)
+            {
+                let class = &mut self.admissions[work.class()];
+                if class.has_room_aside() {
+                    class.set_aside(pass);
                 } else {
                     refused.push(id);
                 }
-                match &mut running.work {
-                    Work::Lookups(lookups) => lookups.refund(),
-                    Work::Write(writing) => writing.write.isolate(),
-                    Work::Scan(_) => {}
+                if let Work::Lookups(lookups) = work {
+                    lookups.refund();
                 }
             }
         }
@@ -89,7 +89,9 @@ impl Origin {
     /// that keep the most end with the answers that they have. A short silence is no reason for that.
     fn bound_stalled_bytes(&mut self, ctx: &mut Context, mut silent: Vec<Incarnation>) {
         let (mut holders, mut batches) = (FxHashMap::default(), Vec::new());
-        for (id, running) in self.jobs.iter().filter(|(_, it)| it.pass.is_aside()) {
+        for (id, running) in
+            self.jobs.iter().filter(|(_, it)| it.pass.is_some_and(|it| it.is_aside()))
+        {
             let Work::Lookups(lookups) = &running.work else { continue };
             let (holder, bytes) = match lookups.account() {
                 Some(account) => (Holder::Account(Arc::as_ptr(account).addr()), account.burden()),
@@ -138,8 +140,7 @@ impl Work {
             Self::Lookups(lookups) => (0..lookups.len()).all(|part| {
                 !lookups.is_open(part) || is_theirs(lookups.fingerprint(part, &ctx.map.settings))
             }),
-            Self::Write(writing) => is_theirs(writing.fingerprint(&ctx.map.settings)),
-            Self::Scan(_) => false,
+            Self::Write(_) | Self::Scan(_) => false,
         }
     }
 }
@@ -189,10 +190,8 @@ pub(super) mod tests {
             origin.start_round(ctx, false);
         }
         assert!(
-            origin
-                .jobs
-                .iter()
-                .all(|(_, job)| job.pass.has_started() || ctx.now - job.arrived < SILENT)
+            origin.jobs.iter().all(|(_, job)| job.pass.is_none_or(|it| it.has_started())
+                || ctx.now - job.arrived < SILENT)
         );
         origin.audit();
         origin.done.len()

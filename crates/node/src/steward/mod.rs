@@ -91,6 +91,12 @@ impl Steward {
         self.writes.is_behind()
     }
 
+    /// The queue that its origins' credit is to keep short.
+    #[inline]
+    pub fn write_delay(&self, ctx: &Context) -> Duration {
+        self.writes.delay(ctx)
+    }
+
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
         self.writes.is_empty() && self.log.is_empty()

@@ -4,7 +4,8 @@ use hotshard_sim::{Plan, Theme, run};
 
 use crate::script::{assert_passes, assert_reaches};
 
-const UNDER_LOAD: [&str; 8] = [
+const UNDER_LOAD: [&str; 9] = [
+    "writes waiting for credit",
     "jobs queued for admission",
     "large reads queued",
     "shedding batches",

@@ -20,6 +20,7 @@ use hotshard_wire::frame;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel::agenda::Times;
+use crate::channel::credit::Credit;
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::detour::Detour;
 use crate::channel::dial::Dial;
@@ -31,8 +32,6 @@ use crate::channel::transit::Transit;
 pub const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
 const FRAME_BYTES: usize = 256 << 10;
-/// The age and the size of the unconfirmed frames at which a peer is swamped.
-const SWAMPED: (Duration, usize) = (Duration::from_millis(100), 256 << 10);
 /// The age or the size of the unconfirmed frames at which a peer is sent only short values.
 const BACKED_UP: (Duration, usize) = (Duration::from_millis(15), 1 << 20);
 const SHORT_VALUE: usize = 64;
@@ -91,6 +90,7 @@ pub struct Session {
     pub(super) is_touched: bool,
     pub leases: ReadLeases,
     pub transit: Transit,
+    pub credit: Credit,
     /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
     open: Vec<u8>,
     full: usize,
@@ -308,7 +308,7 @@ impl Session {
             let early = Head::mut_from_bytes(&mut kept.bytes[frame::PREFIX..BODY_AT]);
             let early = early.expect("a frame begins with its head");
             let Head { number, confirmed, flags, .. } = *early;
-            *early = Head { number, confirmed, flags, ..head };
+            *early = Head { number, confirmed, flags: flags | head.flags & Head::BULK, ..head };
         }
         let is_direct = self.detour.via.is_none();
         if is_direct && !next.on_stream && self.fits_datagrams() {
@@ -336,7 +336,7 @@ impl Session {
         if terms.looks_up {
             flags |= Head::LOOKS_UP;
         }
-        Head {
+        self.credit.show(Head {
             number: 0.into(),
             confirmed: self.received.into(),
             clock: (terms.now + terms.missed).0.into(),
@@ -348,7 +348,8 @@ impl Session {
             tables_lease: given.tables.asked.0.into(),
             period: (terms.period.as_micros() as u16).into(),
             flags,
-        }
+            ..Head::default()
+        })
     }
 
     fn bare_frame(&self, head: Head, out: &mut [u8]) {
@@ -490,14 +491,6 @@ impl Session {
         let (round_trip, ended) = self.last_round_trip;
         let least = self.least_round_trip.filter(|_| now - ended <= round_trip.min(CONFIRM));
         least.map_or(Duration::ZERO, |least| round_trip - least)
-    }
-
-    /// Whether the peer answers, but has fallen far behind in reading what it is sent.
-    #[inline]
-    pub fn is_swamped(&self, now: Moment) -> bool {
-        self.lag(now) > SWAMPED.0
-            && now - self.last_heard < SWAMPED.0 / 2
-            && self.kept_bytes > SWAMPED.1
     }
 
     /// Whether the peer should be sent a cached value, and not only the slot that it can read it by.

@@ -8,20 +8,6 @@ fn at(millis: u64) -> Moment {
 }
 
 #[test]
-fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
-    let mut session = Session::new(Peer::default(), at(0));
-    while session.open_number() < 3 {
-        session.send(&Message::Refused(RequestId(0)));
-    }
-    session.flush(Terms { now: at(0), ..Terms::default() }, |_, _| {});
-    assert!(!session.is_swamped(at(40)) && !session.is_swamped(at(150)));
-    session.receive(&Head::default(), Way::Stream, at(150));
-    assert!(session.is_swamped(at(150)));
-    session.receive(&Head { confirmed: 2.into(), ..Head::default() }, Way::Stream, at(150));
-    assert!(!session.is_swamped(at(150)));
-}
-
-#[test]
 fn each_frame_says_what_its_sender_takes_the_peers_clock_to_be_as_it_leaves() {
     let mut session = Session::new(Peer::default(), at(0));
     let head = Head { clock: at(7000).0.into(), ..Head::default() };

@@ -27,11 +27,13 @@ use super::stage::Stage;
 use super::{STRIDE, ShardState, Shards};
 use crate::context::Context;
 use crate::context::purpose::Purpose;
-use crate::pace::{Every, Overload, Pace};
+use crate::pace::{Every, Pace};
 use crate::steward::log::segments::is_usable;
 use crate::steward::spare::Spare;
 use crate::steward::write::key_queue::KeyQueues;
 
+/// Writes that have waited this long go before a new table is adopted, which would hold them up again.
+const LONG_WAIT: Duration = Duration::from_millis(250);
 /// How many tables are rebuilt at once, gently and urgently.
 const GENTLE_AT_ONCE: usize = 4;
 const URGENT_AT_ONCE: usize = 16;
@@ -301,7 +303,7 @@ fn yields(ctx: &Context, shard: &mut ShardState, queues: &mut KeyQueues) -> bool
         && tables.iter().all(|table| ctx.pool.is_healthy(table.server));
     shard.rebuild.as_mut().filter(|_| old_ones_serve).is_some_and(|rebuild| {
         let ready_at = *rebuild.ready_at.get_or_insert(ctx.now);
-        queues.has_write_before(ctx, shard.id, ready_at.before(Overload::LONG_LINE))
+        queues.has_write_before(ctx, shard.id, ready_at.before(LONG_WAIT))
     })
 }
 

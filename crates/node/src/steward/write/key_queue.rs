@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::ids::ShardId;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, NotAhead, SHORT_LAG};
 use hotshard_format::write::Error;
@@ -34,12 +34,12 @@ use crate::channel::pool::Unreadable;
 use crate::clocks::cutoff::Dates;
 use crate::context::Context;
 use crate::context::tokens::QueueId;
-use crate::pace::{Every, Overload};
+use crate::pace::Every;
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
 
-/// So few that wait are no overload, and to refuse them would relieve nothing. They wait until they are overdue.
-const SHORT_LINE: usize = STRIDE;
+/// The queues that wait for the log are run again after this long, which refuses their overdue writes.
+const LOG_WAIT: Duration = Duration::from_millis(250);
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
 /// KiB at once, which bounds the records that are being read, and what a light step waits behind.
 const HEAVY: u16 = 16;
@@ -59,9 +59,8 @@ enum Stage {
     Reading,
     /// In the list of those that are held up, and are tried again from time to time.
     Stalled,
-    /// In the list of those that wait for room in the log's window. Overload queues here, where a
-    /// write can still be refused, and not on the pool's links, where it would hold up reads,
-    /// heartbeats and barriers.
+    /// In the list of those that wait for room in the log's window. They wait here, and not on the pool's
+    /// links, where they would hold up reads, heartbeats and barriers.
     AwaitingLog,
     /// In the list of those that wait for a pass.
     AwaitingPass,
@@ -78,8 +77,8 @@ pub enum Wait {
     Publish,
     /// A pass for this many KiB.
     Pass(u16),
-    /// Room in a log that is committed this far.
-    Log(BatchNumber),
+    /// Room in the log's window.
+    Log,
 }
 
 /// Whether a queue is to relocate records in victims and delete expired ones, before any write.
@@ -254,21 +253,6 @@ impl KeyQueue {
             false
         });
     }
-
-    /// Refuses the writes that `came` earlier.
-    fn shed(&mut self, ctx: &mut Context, came: Moment) {
-        while let Some(queued) = self.writes.pop_front_if(|first| first.came < came) {
-            self.bytes -= bytes(&queued);
-            queued.asker.shed(ctx);
-        }
-    }
-}
-
-struct LogWait {
-    id: QueueId,
-    since: Moment,
-    /// How far the log was committed then.
-    committed: BatchNumber,
 }
 
 /// The key queues that have work, and a list for each stage that nothing else keeps track of.
@@ -276,17 +260,17 @@ struct LogWait {
 pub struct KeyQueues {
     active: QueueTable<KeyQueue>,
     ready: VecDeque<QueueId>,
-    /// The first so many of them have been ready since then.
+    /// The first so many of them have been ready since then, and the lot before them took this long.
     long_ready: (usize, Moment),
+    last_lot: Duration,
     /// It may still name a queue that a read has woken.
     stalled: Vec<QueueId>,
-    awaiting_log: VecDeque<LogWait>,
+    awaiting_log: VecDeque<(QueueId, Moment)>,
     awaiting_pass: VecDeque<(QueueId, u16)>,
     /// How many queues are `Reading`.
     reading: usize,
     retry: Every,
     hopeless: Every,
-    pub overload: Overload,
     /// When each shard's oldest write came, as of the last survey.
     oldest: FxHashMap<ShardId, Moment>,
     survey: Every,
@@ -319,7 +303,18 @@ impl KeyQueues {
     }
 
     pub fn first_awaiting_log(&self) -> ArrayVec<QueueId, STRIDE> {
-        self.awaiting_log.iter().take(STRIDE).map(|wait| wait.id).collect()
+        self.awaiting_log.iter().take(STRIDE).map(|wait| wait.0).collect()
+    }
+
+    /// For how long queues wait to be run.
+    pub fn ready_delay(&self) -> Duration {
+        self.last_lot * u32::from(self.has_ready())
+    }
+
+    /// For how long they wait for the log. Upkeep may have gone before the one that came first.
+    #[inline]
+    pub fn log_delay(&self, now: Moment) -> Duration {
+        self.awaiting_log.iter().take(STRIDE).map(|wait| now - wait.1).max().unwrap_or_default()
     }
 
     /// Whether some queue waits for a thing of which no message will tell.
@@ -431,7 +426,7 @@ impl KeyQueues {
         queue.stage = Stage::Running;
         let (before, pass) = (queue.bytes, queue.pass);
         let wait = steps(queue);
-        if !matches!(wait, Some(Wait::Read | Wait::Turn | Wait::Log(_))) {
+        if !matches!(wait, Some(Wait::Read | Wait::Turn | Wait::Log)) {
             queue.give_pass_back();
         }
         self.passes -= u32::from(pass - queue.pass);
@@ -451,13 +446,12 @@ impl KeyQueues {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
             }
-            Some(Wait::Log(committed)) => {
+            Some(Wait::Log) => {
                 queue.stage = Stage::AwaitingLog;
-                let wait = LogWait { id, since: now, committed };
                 // Upkeep and chores go first, since they make the room that writes need.
                 match queue.task() {
-                    Some(Task::Write) => self.awaiting_log.push_back(wait),
-                    _ => self.awaiting_log.push_front(wait),
+                    Some(Task::Write) => self.awaiting_log.push_back((id, now)),
+                    _ => self.awaiting_log.push_front((id, now)),
                 }
             }
             Some(Wait::Publish) => (queue.stage, queue.kept) = (Stage::AwaitingPublish, None),
@@ -474,9 +468,7 @@ impl KeyQueues {
             (0, _) => (self.ready.len(), now),
             counted => counted,
         };
-        if count > SHORT_LINE && now - since > self.overload.longest_wait(now) {
-            self.overload.note(now);
-        }
+        self.last_lot = (now - since).max(self.last_lot * u32::from(count > STRIDE));
         self.long_ready = (count.saturating_sub(STRIDE), since);
         self.ready.drain(..self.ready.len().min(STRIDE)).collect()
     }
@@ -494,17 +486,12 @@ impl KeyQueues {
 
     /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown. While the
     /// pool has a queue, so would those behind a read or a change of their key.
-    ///
-    /// In an overload it takes out the ready queues that are left with no work, which would keep the line as long.
     #[inline]
-    #[must_use]
-    pub fn refuse_hopeless(&mut self, ctx: &mut Context) -> VecDeque<QueueId> {
+    pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
         let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
-        let line = self.awaiting_log.len() + self.ready.len();
-        let is_overloaded = self.overload.is_on(ctx.now) && line > SHORT_LINE;
-        let is_pool_slow = is_overloaded || ctx.pool.backlog() >= HOPELESS.0;
+        let is_pool_slow = ctx.pool.backlog() >= HOPELESS.0;
         if !(is_any_put_off || is_pool_slow) || !self.hopeless.due(ctx.now, HOPELESS.0) {
-            return VecDeque::new();
+            return;
         }
         let waiting: Vec<QueueId> = if is_pool_slow {
             self.active.iter().filter(|(_, it)| !it.writes.is_empty()).map(|(id, _)| id).collect()
@@ -515,18 +502,8 @@ impl KeyQueues {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
             queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);
-            if is_overloaded {
-                queue.shed(ctx, ctx.now.before(Overload::LONG_LINE));
-            }
             self.bytes -= (before - queue.bytes) as usize;
         }
-        let mut idle = VecDeque::new();
-        if is_overloaded {
-            let is_idle = |id: &QueueId| self.active.get(*id).is_some_and(|it| it.task().is_none());
-            (idle, self.ready) = self.ready.drain(..).partition(is_idle);
-            self.long_ready.0 = self.long_ready.0.saturating_sub(idle.len());
-        }
-        idle
     }
 
     /// Takes note that the queue's read has failed, or that it has waited for the log too long.
@@ -556,27 +533,16 @@ impl KeyQueues {
 
     #[inline]
     pub fn next_awaiting_log(&mut self) -> Option<QueueId> {
-        self.awaiting_log.pop_front().map(|wait| wait.id)
+        self.awaiting_log.pop_front().map(|wait| wait.0)
     }
 
-    /// Refuses the writes that have waited too long for a log that is now committed this far.
+    /// Refuses the overdue writes of the queues that have waited long for the log.
     #[inline]
-    pub fn end_long_waits(&mut self, ctx: &mut Context, committed: BatchNumber) {
+    pub fn end_long_waits(&mut self, ctx: &mut Context) {
         let now = ctx.now;
-        let patience = self.overload.longest_wait(now);
-        let is_long = self.awaiting_log.len() > SHORT_LINE;
-        while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > patience)
-        {
-            // A log that stands still waits for a server to be given up, and will then catch up.
-            let overflows = is_long && wait.committed < committed;
-            if overflows {
-                self.overload.note(now);
-            }
-            self.run(wait.id, now, |queue| {
-                match overflows {
-                    true => queue.shed(ctx, Moment::NEVER),
-                    false => queue.refuse_due(ctx, ctx.shown()),
-                }
+        while let Some((id, _)) = self.awaiting_log.pop_front_if(|first| now - first.1 > LOG_WAIT) {
+            self.run(id, now, |queue| {
+                queue.refuse_due(ctx, ctx.shown());
                 Some(Wait::Retry)
             });
         }
@@ -622,7 +588,7 @@ impl KeyQueues {
         let lists = [
             (self.ready.iter().copied().collect(), Stage::Ready),
             (Vec::from_iter(stalled), Stage::Stalled),
-            (self.awaiting_log.iter().map(|it| it.id).collect(), Stage::AwaitingLog),
+            (self.awaiting_log.iter().map(|it| it.0).collect(), Stage::AwaitingLog),
             (self.awaiting_pass.iter().map(|it| it.0).collect(), Stage::AwaitingPass),
         ];
         for (list, stage) in lists {

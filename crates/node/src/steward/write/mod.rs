@@ -16,6 +16,8 @@ pub mod queue_table;
 mod step;
 pub mod work;
 
+use std::time::Duration;
+
 use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
 use self::inbox::Inbox;
@@ -61,6 +63,14 @@ impl Writes {
         self.behind
     }
 
+    /// For how long writes wait for the thread or the log. To gather for a cycle is no such wait.
+    #[inline]
+    pub fn delay(&self, ctx: &Context) -> Duration {
+        let for_thread =
+            || self.inbox.delay(ctx.now).saturating_sub(ctx.gathering) + self.queues.ready_delay();
+        self.queues.log_delay(ctx.now) + if self.behind { for_thread() } else { Duration::ZERO }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.inbox.is_empty() && self.queues.is_empty() && self.bulk.is_empty()
     }
@@ -95,7 +105,7 @@ impl Writes {
                 }
             }
         }
-        self.queues.end_long_waits(ctx, parts.log.committed);
+        self.queues.end_long_waits(ctx);
         self.queues.retry_stalled(ctx.now);
         self.take_inbox(ctx, parts);
         // A hot key's writes of the whole cycle are combined.
@@ -112,9 +122,7 @@ impl Writes {
             stride.iter().for_each(|&id| self.advance(ctx, parts, id, Fresh::Nothing));
         }
         self.queues.give_passes();
-        for idle in self.queues.refuse_hopeless(ctx) {
-            self.advance(ctx, parts, idle, Fresh::Nothing);
-        }
+        self.queues.refuse_hopeless(ctx);
         let is_put_off = self.queues.awaits_log() && ctx.turn.is_spent();
         self.behind = self.queues.has_ready()
             || self.inbox.is_behind()
@@ -184,7 +192,7 @@ fn take_steps(
             Err(Pause::Heavy(kib)) => return Some(Wait::Pass(kib)),
             Err(Pause::Reading) => return Some(Wait::Read),
             Err(Pause::Stalled) => return Some(Wait::Retry),
-            Err(Pause::Crowded) => return Some(Wait::Log(log.committed)),
+            Err(Pause::Crowded) => return Some(Wait::Log),
             Err(Pause::TurnAway(why)) => {
                 turn_away(ctx, queue, why);
                 give_up_other_work(ctx, shard, ids, queue);
@@ -205,81 +213,5 @@ fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queu
     queue.end_upkeep(shard);
     while let Some(chore) = queue.pop_chore() {
         shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use hotshard_format::Fingerprint;
-    use hotshard_format::ids::{RequestId, ShardId};
-    use hotshard_format::packed::PackedWrite;
-    use hotshard_format::peer::SentWrite;
-    use hotshard_format::time::Moment;
-    use hotshard_format::write::Write;
-    use hotshard_map::{Placement, Shard, Tables};
-
-    use super::*;
-    use crate::Config;
-    use crate::context::asker::Asker;
-
-    /// Has 10,000 writes `come` to a steward, and returns how many turns of this length it needs to answer them.
-    fn turns(millis: u64, come: impl Fn(&mut Writes, &mut Context, u32)) -> usize {
-        let (mut writes, ctx) = (Writes::default(), &mut Context::new(Config::for_tests()));
-        let (epoch, draft, retabled, handed_over, start, (steward, born)) = Default::default();
-        let (placement, tables) = (Placement { steward, owned: true }, Tables::new(born, 0, []));
-        ctx.map.shards.push(Shard {
-            placement,
-            epoch,
-            tables,
-            draft,
-            retabled,
-            handed_over,
-            start,
-        });
-        ctx.map.settings.shards = 1;
-        (1..=10_000).for_each(|nth| come(&mut writes, ctx, nth));
-        let (shards, log, reads) = &mut Default::default();
-        let turns = (1..100).find(|_| {
-            writes.serve(ctx, &mut Parts { shards, log, reads });
-            writes.queues.audit(|_| false);
-            (ctx.now, ctx.turn) = (ctx.now + Duration::from_millis(millis), ctx.turn.fresh());
-            writes.is_empty()
-        });
-        turns.unwrap()
-    }
-
-    #[test]
-    fn a_starved_steward_does_not_let_its_inbox_grow_old() {
-        let come = |writes: &mut Writes, ctx: &mut Context, nth: u32| {
-            let mut frame = Vec::new();
-            let write = PackedWrite::new(b"key", &Write::Increment(1), Duration::ZERO).unwrap();
-            write.encode(RequestId(nth.into()), Moment::NEVER, &mut frame);
-            writes.inbox.push(ctx, Default::default(), SentWrite::take(&frame).unwrap().0);
-            writes.inbox.prove(ctx);
-        };
-        assert_eq!([turns(10, come), turns(200, come)], [23, 4]);
-    }
-
-    #[test]
-    fn a_starved_steward_does_not_let_its_ready_key_queues_grow_old() {
-        let come = |writes: &mut Writes, ctx: &mut Context, nth: u32| {
-            let (peer, key, dates, length) = Default::default();
-            let (of, write) = (Fingerprint::new(ShardId(0), nth), Write::Increment(1));
-            let (asker, deadline) = (Asker { peer, request: RequestId(0) }, Moment::NEVER);
-            let came = ctx.now;
-            writes.queues.push_write(Queued {
-                of,
-                asker,
-                key,
-                write,
-                deadline,
-                dates,
-                came,
-                length,
-            });
-        };
-        assert_eq!([turns(5, come), turns(100, come)], [40, 4]);
     }
 }

@@ -1,0 +1,158 @@
+//! Credit: the bytes of writes that an origin may have unanswered at a steward.
+//!
+//! Nothing can overtake bytes that are in a socket, and nobody can take them back. So a write waits at its origin until
+//! the steward has room for it, and so does the path there. Each head of the origin's says what it is [owed](Account), and each
+//! of the steward's what it [grants](Grant). They state totals, so a head that is lost, repeated or relayed does no harm.
+
+use std::time::Duration;
+
+use hotshard_format::peer::Head;
+use hotshard_format::time::{LONG_LAG, Moment};
+
+use crate::channel::window::{Carried, Control, Sample};
+
+/// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
+/// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
+const LIVE_TARGET: Duration = Duration::from_millis(20);
+const BULK_TARGET: Duration = Duration::from_millis(10);
+/// A lane may send while less than this is owed in it, so a write of any size gets through.
+const LEAST: usize = 4 << 10;
+/// What idle origins may send to one steward all at once. That takes 20 ms at 100 Mbit/s.
+const BURST: usize = 256 << 10;
+
+/// The kinds of writes, in the order in which they get an origin's credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Live,
+    /// Live writes that would keep the others waiting for their length.
+    Large,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Live, Self::Large, Self::Bulk];
+}
+
+/// An origin's side.
+#[derive(Debug, Default)]
+pub struct Account {
+    granted: usize,
+    owed: [usize; Lane::ALL.len()],
+    /// All bytes that were ever answered, modulo 2^32, and when the last were, or the first went out that are owed.
+    answered: u32,
+    progressed: Moment,
+    /// For how long the first write in its line has waited, and whether only bulk ones do.
+    pub waited: Option<Duration>,
+    pub is_bulk: bool,
+}
+
+impl Account {
+    /// Whether a write may go. It does not wait for those of later lanes.
+    #[inline]
+    pub fn has_room(&self, lane: Lane) -> bool {
+        let owed = &self.owed[..=lane as usize];
+        owed[lane as usize] < LEAST || owed.iter().sum::<usize>() < self.granted
+    }
+
+    #[inline]
+    pub fn spend(&mut self, lane: Lane, bytes: usize, now: Moment) {
+        if self.owed() == 0 {
+            self.progressed = now;
+        }
+        self.owed[lane as usize] += bytes;
+    }
+
+    #[inline]
+    pub fn repay(&mut self, lane: Lane, bytes: usize, now: Moment) {
+        self.owed[lane as usize] -= bytes;
+        (self.answered, self.progressed) = (self.answered.wrapping_add(bytes as u32), now);
+    }
+
+    /// Whether it has been owed replies since then, and has had none.
+    pub fn has_stalled(&self, since: Moment) -> bool {
+        self.owed() > 0 && self.progressed < since
+    }
+
+    #[inline]
+    pub fn owed(&self) -> usize {
+        self.owed.iter().sum()
+    }
+}
+
+/// A steward's side.
+#[derive(Debug, Default)]
+pub struct Grant {
+    control: Control,
+    answered: u32,
+    /// What the origin has lately had answered. More than that would be overdue before its turn.
+    completed: Carried,
+    /// From its latest head.
+    pub waited: Duration,
+}
+
+impl Grant {
+    /// Whether the origin has lately been writing.
+    pub fn is_used(&self) -> bool {
+        self.completed.bytes() > 0 || !self.waited.is_zero()
+    }
+}
+
+/// What a steward knows as a head comes.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    /// On the clock that peers are shown.
+    pub now: Moment,
+    pub round_trip: Duration,
+    /// For how long writes wait in its own queues.
+    pub delay: Duration,
+    pub members: usize,
+}
+
+/// Both sides, for one session.
+#[derive(Debug, Default)]
+pub struct Credit {
+    pub account: Account,
+    pub grant: Grant,
+}
+
+impl Credit {
+    /// Fills in its part of a head.
+    #[inline]
+    pub fn show(&self, mut head: Head) -> Head {
+        let (account, grant) = (&self.account, &self.grant);
+        let granted = grant.control.size().min(BURST + grant.completed.bytes());
+        [head.credit, head.owed] =
+            [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
+        head.answered = account.answered.into();
+        head.waited = u16::try_from(account.waited.unwrap_or_default().as_millis())
+            .unwrap_or(u16::MAX)
+            .into();
+        head.flags |= if account.is_bulk { Head::BULK } else { 0 };
+        head
+    }
+
+    /// Takes in the peer's head: the credit that it grants, and what it needs.
+    #[inline]
+    pub fn hear(
+        &mut self,
+        head: &Head,
+        Conditions { now, round_trip, delay, members }: Conditions,
+    ) {
+        self.account.granted = head.credit.get() as usize;
+        let grant = &mut self.grant;
+        // A datagram may have been overtaken.
+        let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
+        grant.answered = grant.answered.wrapping_add(completed as u32);
+        grant.completed.add(completed, LONG_LAG, now);
+        grant.waited = Duration::from_millis(head.waited.get().into());
+        let sample = Sample {
+            in_flight: head.owed.get() as usize,
+            completed,
+            began: Moment(head.echo.get()),
+            round_trip,
+            delay,
+        };
+        let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
+        grant.control.follow(sample, target, (BURST / members).max(2 * LEAST), now);
+    }
+}
