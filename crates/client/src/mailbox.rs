@@ -88,7 +88,7 @@ impl Mailbox {
         self.results.is_filled()
     }
 
-    #[cfg(test)]
+    #[cfg(all(test, feature = "loom"))]
     pub fn take(&self) -> impl Iterator<Item = (u64, Done)> {
         self.take_deliveries().flatten()
     }

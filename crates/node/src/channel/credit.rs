@@ -9,16 +9,16 @@ use std::time::Duration;
 use hotshard_format::peer::Head;
 use hotshard_format::time::{LONG_LAG, Moment};
 
-use crate::channel::window::{Carried, Control, Sample};
+use crate::channel::window::{Aim, Carried, Control, Sample, part};
 
 /// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
-const LEAST: usize = 4 << 10;
-/// What idle origins may send to one steward all at once. That takes 20 ms at 100 Mbit/s.
-const BURST: usize = 256 << 10;
+const LEAST: usize = 1 << 10;
+/// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
+const BURST: usize = 4 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,16 +84,17 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
-    /// What the origin has lately had answered. More than that would be overdue before its turn.
     completed: Carried,
+    /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
+    most: usize,
     /// From its latest head.
     pub waited: Duration,
 }
 
 impl Grant {
-    /// Whether the origin has lately been writing.
-    pub fn is_used(&self) -> bool {
-        self.completed.bytes() > 0 || !self.waited.is_zero()
+    /// What the origin has had answered in about the last [`LONG_LAG`].
+    pub fn completed(&self) -> usize {
+        self.completed.bytes()
     }
 }
 
@@ -105,7 +106,10 @@ pub struct Conditions {
     pub round_trip: Duration,
     /// For how long writes wait in its own queues.
     pub delay: Duration,
-    pub members: usize,
+    /// How late its turns are. That delays every frame, whatever the credit.
+    pub lag: Duration,
+    /// The mean of what its origins have [completed](Grant::completed).
+    pub share: usize,
 }
 
 /// Both sides, for one session.
@@ -120,7 +124,7 @@ impl Credit {
     #[inline]
     pub fn show(&self, mut head: Head) -> Head {
         let (account, grant) = (&self.account, &self.grant);
-        let granted = grant.control.size().min(BURST + grant.completed.bytes());
+        let granted = grant.control.size().min(grant.most);
         [head.credit, head.owed] =
             [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
@@ -136,7 +140,7 @@ impl Credit {
     pub fn hear(
         &mut self,
         head: &Head,
-        Conditions { now, round_trip, delay, members }: Conditions,
+        Conditions { now, round_trip, delay, lag, share }: Conditions,
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
@@ -144,6 +148,7 @@ impl Credit {
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
         grant.completed.add(completed, LONG_LAG, now);
+        grant.most = BURST + grant.completed().max(share);
         grant.waited = Duration::from_millis(head.waited.get().into());
         let sample = Sample {
             in_flight: head.owed.get() as usize,
@@ -153,6 +158,7 @@ impl Credit {
             delay,
         };
         let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
-        grant.control.follow(sample, target, (BURST / members).max(2 * LEAST), now);
+        let (target, share) = (target + 2 * lag, part(share, target, LONG_LAG));
+        grant.control.follow(sample, Aim { target, burst: BURST + share, share }, now);
     }
 }

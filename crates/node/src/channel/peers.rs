@@ -9,7 +9,7 @@ use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::lateness::{LINK_SLACK, Reading};
 use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
-use hotshard_format::time::{ASK_EVERY, LEASE, Moment};
+use hotshard_format::time::{ASK_EVERY, Moment};
 use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
@@ -55,6 +55,8 @@ pub struct Peers {
     departed: FxHashMap<Incarnation, Lease>,
     /// Of any member that may be a steward, when `watch` last looked.
     longest_silence: Duration,
+    /// The mean of what the members have [completed](super::credit::Grant::completed), as of then.
+    pub share: usize,
 }
 
 impl Peers {
@@ -120,6 +122,8 @@ impl Peers {
             .filter(|session| session.may_steward)
             .map(|session| self.silence(session, now));
         self.longest_silence = silences.max().unwrap_or_default();
+        let completed = self.all().map(|it| it.credit.grant.completed());
+        self.share = completed.sum::<usize>() / self.len().max(1);
     }
 
     /// The silence after which a lookup with this much time should not wait for a member, if any is
@@ -129,12 +133,6 @@ impl Peers {
         Some(CONFIRM + 2 * within).filter(|&span| span <= self.longest_silence.min(SILENT))
     }
 
-    /// Whether a recovery is probably about to begin.
-    #[inline]
-    pub fn forebode_recovery(&self) -> bool {
-        (FOREBODING..2 * LEASE).contains(&self.longest_silence)
-    }
-
     /// For how long the slowest steward that answers holds lookups up.
     pub fn queueing(&self, now: Moment) -> Duration {
         self.all().map(|session| session.queueing(now)).max().unwrap_or_default()
@@ -142,7 +140,7 @@ impl Peers {
 
     /// For how long the typical other member's writes wait for this node's credit.
     pub fn credit_wait(&self) -> Duration {
-        let others = self.all().filter(|it| it.peer != self.me && it.credit.grant.is_used());
+        let others = self.all().filter(|it| it.peer != self.me && it.credit.grant.completed() > 0);
         let mut waits = Vec::from_iter(others.map(|it| it.credit.grant.waited));
         waits.sort_unstable();
         waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()

@@ -48,22 +48,15 @@ impl<const MILLIS: u64> Window<MILLIS> {
     pub fn is_full(&self, least: usize, times: usize) -> bool {
         self.in_flight >= self.size(least) * times
     }
-
-    /// Whether what is in flight is `least` or more, and fills a quarter of the window.
-    #[inline]
-    pub fn is_over_a_quarter(&self, least: usize) -> bool {
-        self.in_flight >= (self.carried / 4).max(least)
-    }
 }
 
 /// A queue *stands* once every sample has shown it for this long, as in CoDel. Jitter and the pauses of a busy
 /// host end sooner, or let some frames through at once.
 const INTERVAL: Duration = Duration::from_millis(50);
-/// With no queue, a window grows by this many bytes a millisecond beside what is completed. That is what evens out the
-/// shares of a full link.
-const PROBE: usize = 800;
-/// What is not used of a window halves in about this time.
-const FADING: Duration = Duration::from_millis(100);
+/// With no queue, even a window that carries nothing grows by so many bytes in this time.
+const PROBE: (usize, Duration) = (1 << 10, Duration::from_millis(10));
+/// What is not used of a window halves in about this time, so a caller that works in bursts need not start over with each.
+const FADING: Duration = Duration::from_millis(500);
 /// A delay that outlasts so many cuts is none of this sender's making.
 const FUTILE_CUTS: u8 = 3;
 
@@ -89,7 +82,7 @@ impl Carried {
 }
 
 #[inline]
-fn part(bytes: usize, time: Duration, of: Duration) -> usize {
+pub fn part(bytes: usize, time: Duration, of: Duration) -> usize {
     (bytes as f64 * time.div_duration_f64(of)) as usize
 }
 
@@ -105,6 +98,17 @@ pub struct Sample {
     pub delay: Duration,
 }
 
+/// What a window is to keep to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Aim {
+    /// The queue at which it stops growing.
+    pub target: Duration,
+    /// With no queue, it comes to twice what is in flight and this much more.
+    pub burst: usize,
+    /// It grows at least as if it had completed so many bytes in each `target`. That evens out the shares of a full link.
+    pub share: usize,
+}
+
 /// The samples since the queue was last under its target, or since the last cut.
 #[derive(Clone, Copy, Debug)]
 struct Excess {
@@ -118,7 +122,7 @@ struct Excess {
 /// Congestion control by delay: it sizes a window so that a path stays full and its queue short.
 ///
 /// While the queue is under its target the window grows, as in TCP's slow start but ever less near the target, as in LEDBAT.
-/// A queue that stands over the target is cut out of the window whole, as BBR drains its own. So the length of a path and its
+/// A queue that stands over the target is cut out of the window at once, as BBR drains its own. So the length of a path and its
 /// jitter only make the window larger.
 #[derive(Clone, Copy, Debug)]
 pub struct Control {
@@ -143,14 +147,13 @@ impl Control {
         self.size
     }
 
-    /// With no queue, the window comes to twice what is in flight and `burst` more.
-    pub fn follow(&mut self, sample: Sample, target: Duration, burst: usize, now: Moment) {
+    pub fn follow(&mut self, sample: Sample, Aim { target, burst, share }: Aim, now: Moment) {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
         if let Some(room) = target.checked_sub(round_trip - self.base + delay) {
-            let growth =
-                part(completed + part(PROBE, passed, Duration::from_millis(1)), room, target);
+            let earned = completed.max(part(share, passed.min(target), target));
+            let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
             let most = 2 * in_flight + burst;
             self.size = match self.size.checked_sub(most) {
                 Some(unused) => most + part(unused, FADING, FADING + passed),
@@ -167,8 +170,8 @@ impl Control {
         if now - excess.since < INTERVAL || began < excess.since {
             return;
         }
-        // It aims below the base, so that a queue which was once taken for distance is found out.
-        let queue = excess.round_trip - self.shortest + excess.delay;
+        // It goes by the shortest, so that a queue which was once taken for distance is found out.
+        let queue = excess.round_trip - self.shortest + excess.delay - target / 2;
         let queued = part(excess.completed, queue, now - excess.since);
         self.size = self.size.min(in_flight.saturating_sub(queued));
         if excess.cuts == FUTILE_CUTS {

@@ -61,10 +61,10 @@ impl Node {
     fn leases_heard(&mut self, peer: Peer, head: &Head) {
         let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
-        let (delay, members) = (self.life.steward.write_delay(ctx), ctx.peers.len());
+        let (delay, lag, share) = (self.life.steward.write_delay(ctx), ctx.lag, ctx.peers.share);
         let Some(session) = ctx.peers.session(peer) else { return };
         if let Some(round_trip) = session.transit.note(head, shown) {
-            session.credit.hear(head, Conditions { now: shown, round_trip, delay, members });
+            session.credit.hear(head, Conditions { now: shown, round_trip, delay, lag, share });
         }
         if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
             // The writes that this makes overdue lose only a round trip.

@@ -143,9 +143,10 @@ impl Node {
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
         let direct = self.reader.heat.drain();
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
+        let wait = std::mem::take(&mut reporter.squares) / (2 * micros).max(1);
         let mut report = Report {
             micros: micros as u64,
-            wait_micros: (std::mem::take(&mut reporter.squares) / (2 * micros).max(1)) as u64,
+            wait_micros: wait.max(ctx.peers.credit_wait().as_micros()) as u64,
             busy_micros: busy.as_micros() as u64,
             direct: direct.collect(),
             counters: ctx.counters,

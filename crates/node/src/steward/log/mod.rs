@@ -36,7 +36,7 @@ use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_map::{Map, Shard};
 use hotshard_wire::verb::Verb;
 
-use crate::channel::window::Window;
+use crate::channel::window::Control;
 use crate::clocks::cutoff::Dates;
 use crate::context::Context;
 use crate::context::purpose::Purpose;
@@ -50,6 +50,8 @@ use crate::steward::log::trim::NextTrim;
 
 /// The open batches are closed once one is this long, or all are an eighth of a segment.
 const BATCH_BYTES: usize = 128 << 10;
+/// The log may always have this much on its way.
+const LEAST_WINDOW: usize = 16 << 10;
 /// The most that an entry for a missed change takes in a batch.
 const MISSED_BYTES: usize = 56;
 
@@ -117,8 +119,9 @@ pub struct Log {
     /// What the open batches add to their numbers.
     lead: u64,
     bytes: usize,
-    /// The batches that are closed and not committed.
-    window: Window<50>,
+    /// The bytes of the batches that are closed and not committed, and how many the pool's links hold.
+    in_flight: usize,
+    window: Control,
     /// How many more bytes may be logged. An append is never abandoned, so a batch that the segments
     /// have no room for holds up all later ones, the cleaner's too.
     credit: usize,
@@ -152,14 +155,10 @@ impl Log {
         self.credit == 0
     }
 
-    /// Whether the pool's links have as much of the log as they carry in a short while.
+    /// Whether the pool's links have as much of the log as they hold.
     #[inline]
-    pub fn is_crowded(&self, ctx: &Context) -> bool {
-        let least = long_batch(&ctx.map);
-        // An eviction and its recovery take many round trips on the same links, and writes are in doubt meanwhile.
-        let recovering =
-            || ctx.peers.forebode_recovery() || ctx.map.recoveries.values().any(|row| !row.done);
-        self.window.is_full(least, 1) || self.window.is_over_a_quarter(least) && recovering()
+    pub fn is_crowded(&self) -> bool {
+        self.in_flight + self.open.length() >= self.window.size().max(LEAST_WINDOW)
     }
 
     /// Whether a change of this size may be logged. If not, it asks for a segment with that much room.
@@ -267,7 +266,7 @@ impl Log {
             let (length, unpublished, at) = (batch.length() as usize, changes.list.len(), ctx.now);
             self.bytes += length;
             self.logged += length as u64;
-            self.window.sent(length);
+            self.in_flight += length;
             self.credit = self.credit.saturating_sub(length);
             self.room = self.room.saturating_sub(length);
             let closed = Closed {

@@ -1,5 +1,7 @@
 //! Follows each batch from its commit until its changes are published and in all tables.
 
+use std::time::Duration;
+
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
@@ -9,11 +11,14 @@ use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
 use super::write_back::WriteBack;
 use super::{Log, long_batch};
+use crate::channel::window::{Aim, Sample};
 use crate::context::Context;
 use crate::steward::RECHECK;
 
 /// The lists of this many finished batches are kept for use again.
 const SPARES: usize = 24;
+/// The queue that appends may make on the pool's links, where lookups, barriers and recoveries stand behind them.
+const TARGET: Duration = Duration::from_millis(10);
 
 impl Log {
     /// Whether the stored batches are to wait for the rest of their cycle, so that all share the frames of their swaps.
@@ -21,9 +26,7 @@ impl Log {
         let uncommitted = self.closed.range((self.committed.0 - self.finished.0) as usize..);
         let mut stored = uncommitted.take_while(|it| it.stored_at().is_some()).peekable();
         let Some(until) = stored.peek().map(|first| first.at + ctx.gathering) else { return false };
-        let holds = ctx.now < until
-            && !self.window.is_over_a_quarter(long_batch(&ctx.map))
-            && !stored.any(|it| it.ends_cycle);
+        let holds = ctx.now < until && !self.is_crowded() && !stored.any(|it| it.ends_cycle);
         ctx.wake_at(if holds { until } else { Moment::NEVER });
         holds
     }
@@ -32,7 +35,7 @@ impl Log {
     /// to [`Self::begin_swaps`].
     pub(super) fn next_committed(
         &mut self,
-        now: Moment,
+        ctx: &Context,
     ) -> Option<(BatchNumber, Address, Changes)> {
         while self.get(self.committed).is_some_and(|closed| closed.committed) {
             self.committed = self.committed.next();
@@ -46,11 +49,20 @@ impl Log {
             let (stream, batch) = (closed.stream, std::mem::take(&mut closed.batch));
             let (length, at, changes) =
                 (closed.length, closed.at, std::mem::take(&mut closed.changes));
-            self.window.answered(length, at, now);
+            self.follow_round_trip(ctx, length, at);
             self.segments.committed(number, address);
             self.open.recycle(stream, batch);
             Some((number, address, changes))
         })
+    }
+
+    /// Sizes the window by a batch that was closed then.
+    fn follow_round_trip(&mut self, ctx: &Context, completed: usize, began: Moment) {
+        let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
+        let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
+        let target = TARGET + ctx.gathering + 2 * ctx.lag;
+        self.window.follow(sample, Aim { target, burst: long_batch(&ctx.map), share: 0 }, ctx.now);
+        self.in_flight -= completed;
     }
 
     pub(super) fn begin_swaps(

@@ -59,7 +59,7 @@ impl WriteBack {
         if log.holds_commits(ctx) {
             return;
         }
-        while let Some((batch, at, mut changes)) = log.next_committed(ctx.now) {
+        while let Some((batch, at, mut changes)) = log.next_committed(ctx) {
             let (mut swaps, mut awaited) = (0, 0);
             prefetch_span(changes.list.as_ptr().cast(), size_of_val(&changes.list[..]));
             changes.list.iter().for_each(|it| prefetch_whole(&ctx.shard(it.of.shard()).tables));

@@ -151,7 +151,7 @@ impl Moves {
             let has_ended =
                 |it: &Group| it.reply.get().is_some() || ctx.pool.is_stuck(it.server, ctx.now);
             let next = self.reading.iter().position(has_ended);
-            let next = next.filter(|_| !(log.is_backed_up() || log.is_crowded(ctx)));
+            let next = next.filter(|_| !(log.is_backed_up() || log.is_crowded()));
             let Some(group) = next.and_then(|at| self.reading.remove(at)) else { return };
             shards
                 .prefetch_for_writes(group.items.iter().map(|(item, _)| item.of))

@@ -82,7 +82,7 @@ impl Writes {
 
     /// Lets the bulk writes whose turn has come join their keys' queues.
     pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare, log: &Log) {
-        let logged = if log.is_crowded(ctx) { QUEUE_BYTES } else { 0 };
+        let logged = if log.is_crowded() { QUEUE_BYTES } else { 0 };
         while let Some((_, queued)) = self.bulk.next(ctx, spare, logged + self.queues.bytes()) {
             match self.is_full() {
                 true => queued.asker.turn_away(ctx, Unreadable::ForNow),
@@ -93,11 +93,11 @@ impl Writes {
 
     /// Takes up the inbox, and runs the key queues that can go on.
     pub fn serve(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
-        while self.queues.awaits_log() && !parts.log.is_crowded(ctx) && !ctx.turn.is_spent() {
+        while self.queues.awaits_log() && !parts.log.is_crowded() && !ctx.turn.is_spent() {
             let stride = self.queues.first_awaiting_log();
             self.prefetch_reading(ctx, parts, &stride);
             for _ in stride {
-                if !parts.log.is_crowded(ctx)
+                if !parts.log.is_crowded()
                     && !ctx.turn.is_spent()
                     && let Some(id) = self.queues.next_awaiting_log()
                 {

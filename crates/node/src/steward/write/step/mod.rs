@@ -197,7 +197,7 @@ impl WriteStep<'_> {
     /// This comes after the reads, so that a key queue waits for the log only once.
     #[inline]
     fn wait_for_window(&self) -> Result<(), Pause> {
-        if self.log.is_crowded(self.ctx) { Err(Pause::Crowded) } else { Ok(()) }
+        if self.log.is_crowded() { Err(Pause::Crowded) } else { Ok(()) }
     }
 
     /// Makes sure that each slot's record is read, cached or lost. A tag is never taken for the key.
