@@ -114,8 +114,9 @@ pub struct Aim {
 struct Excess {
     since: Moment,
     completed: usize,
+    /// The least, without the delay at the path's end and with it.
     round_trip: Duration,
-    delay: Duration,
+    with_delay: Duration,
     cuts: u8,
 }
 
@@ -161,17 +162,18 @@ impl Control {
             };
             return self.excess = None;
         }
-        let fresh = |cuts| Excess { since: now, completed: 0, round_trip, delay, cuts };
+        let with_delay = round_trip + delay;
+        let fresh = |cuts| Excess { since: now, completed: 0, round_trip, with_delay, cuts };
         let Some(excess) = &mut self.excess else { return self.excess = Some(fresh(0)) };
         excess.completed += completed;
-        (excess.round_trip, excess.delay) =
-            (excess.round_trip.min(round_trip), excess.delay.min(delay));
+        (excess.round_trip, excess.with_delay) =
+            (excess.round_trip.min(round_trip), excess.with_delay.min(with_delay));
         // Only a round trip that began since can show that the queue stands, or that the last cut was not enough.
         if now - excess.since < INTERVAL || began < excess.since {
             return;
         }
         // It goes by the shortest, so that a queue which was once taken for distance is found out.
-        let queue = excess.round_trip - self.shortest + excess.delay - target / 2;
+        let queue = (excess.with_delay - self.shortest).saturating_sub(target / 2);
         let queued = part(excess.completed, queue, now - excess.since);
         self.size = self.size.min(in_flight.saturating_sub(queued));
         if excess.cuts == FUTILE_CUTS {
