@@ -99,7 +99,7 @@ impl Grant {
 }
 
 /// What a steward knows as a head comes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Conditions {
     /// On the clock that peers are shown.
     pub now: Moment,

@@ -172,8 +172,9 @@ impl Control {
         if now - excess.since < INTERVAL || began < excess.since {
             return;
         }
-        // It goes by the shortest, so that a queue which was once taken for distance is found out.
-        let queue = (excess.with_delay - self.shortest).saturating_sub(target / 2);
+        // It aims below a base that has been raised, so that a queue which was taken for distance is found out.
+        let empty = self.base.saturating_sub(target).max(self.shortest);
+        let queue = (excess.with_delay - empty).saturating_sub(target / 2);
         let queued = part(excess.completed, queue, now - excess.since);
         self.size = self.size.min(in_flight.saturating_sub(queued));
         if excess.cuts == FUTILE_CUTS {
@@ -217,6 +218,74 @@ mod tests {
             }
             round_trip.as_millis()
         }
+    }
+
+    const TARGET: Duration = Duration::from_millis(10);
+
+    /// Keeps a link of so many pieces a millisecond full for `millis`. A piece takes `distance` milliseconds beside its
+    /// wait. Returns the share of the link that was used, and the mean queue in milliseconds, over the second half.
+    fn fill(
+        path: &mut Path,
+        millis: u64,
+        rate: usize,
+        distance: impl Fn(u64) -> u64,
+    ) -> (f64, f64) {
+        let (Path { control, queue, flying, now }, mut sums) = (path, (0, 0));
+        let at = |millis: u64| Moment(millis * 1_000_000);
+        for nth in 0..millis {
+            *now += 1;
+            while let Some((began, _)) = flying.pop_front_if(|(_, due)| *due <= *now) {
+                let in_flight = (queue.len() + flying.len() + 1) * PIECE;
+                let round_trip = at(*now) - at(began);
+                let sample = Sample {
+                    in_flight,
+                    completed: PIECE,
+                    began: at(began),
+                    round_trip,
+                    ..Sample::default()
+                };
+                control.follow(sample, Aim { target: TARGET, burst: PIECE, share: 0 }, at(*now));
+            }
+            while (queue.len() + flying.len()) * PIECE < control.size().max(1) {
+                queue.push_back(*now);
+            }
+            let carried = rate.min(queue.len());
+            flying.extend(queue.drain(..carried).map(|began| (began, *now + distance(*now))));
+            if nth >= millis / 2 {
+                sums = (sums.0 + carried, sums.1 + queue.len());
+            }
+        }
+        let all = (rate as u64 * millis / 2) as f64;
+        (sums.0 as f64 / all, sums.1 as f64 / all)
+    }
+
+    #[derive(Default)]
+    struct Path {
+        control: Control,
+        /// When each piece was sent, and when it arrives.
+        queue: VecDeque<u64>,
+        flying: VecDeque<(u64, u64)>,
+        now: u64,
+    }
+
+    #[test]
+    fn a_path_stays_full_and_its_queue_short_however_it_changes() {
+        let mut path = Path::default();
+        for (rate, distance) in [(100, 1), (2, 1), (100, 1), (100, 80), (10, 80), (50, 2)] {
+            let (used, queue) = fill(&mut path, 6000, rate, |_| distance);
+            assert!(
+                used > 0.9 && queue < 25.0,
+                "{used} and {queue} ms at {rate} over {distance} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn jitter_and_pauses_leave_the_path_full() {
+        // A tenth of the time the far end is paused, for 30 ms at once.
+        let distance = |now: u64| 2 + now * 7 % 5 + 30_u64.saturating_sub(now % 300);
+        let (used, queue) = fill(&mut Path::default(), 6000, 100, distance);
+        assert!(used > 0.85 && queue < 15.0, "{used} and {queue} ms");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod campaigns;
 mod cleaning;
 mod clocks;
+mod credit;
 mod cuts;
 mod damaged_logs;
 mod failover;

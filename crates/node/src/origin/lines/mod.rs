@@ -226,3 +226,6 @@ impl Origin {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

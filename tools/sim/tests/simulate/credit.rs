@@ -1,0 +1,40 @@
+//! Loaders that offer more than the links carry, and links that are long.
+
+use hotshard_sim::*;
+
+use crate::script::assert_passes;
+
+fn loading(mbit: u64, under_way: usize) -> Sizes {
+    let (nodes, servers, seconds) = (Some(4), Some(3), Some(3));
+    let (mbit, under_way) = (Some(mbit), Some(under_way));
+    Sizes { nodes, servers, seconds, mbit, under_way, auctions: Some(0), ..Sizes::default() }
+}
+
+#[test]
+fn loaders_keep_full_links_busy_and_no_put_crosses_them_in_vain() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = Plan::with_links(Links::Full, loading(16, 512), seed);
+        (plan.setup.network, plan.setup.latency) = (Some(Network::QUIET), 100 * MICRO);
+        plan
+    });
+    let (puts, figures) = (tally.figures.of(Request::Put), &tally.figures);
+    // Three puts in four cross to another node.
+    let most = 4 * 16 * MEGABIT / 8 / 4000 * (figures.span / SECOND) * 4 / 3;
+    assert!(puts.completed > most * 3 / 4, "{} of {most}", puts.completed);
+    assert!(figures.counters.retries < puts.completed / 100, "{figures}");
+}
+
+#[test]
+fn a_long_round_trip_starves_no_loader() {
+    let tally = assert_passes(2, |seed| {
+        let sizes = Sizes { value_bytes: Some(1000), ..loading(10_000, 256) };
+        let mut plan = Plan::with_links(Links::Full, sizes, seed);
+        let (round_trip, round_trip_p99) = (30 * MILLI, 31 * MILLI);
+        plan.setup.network = Some(Network { round_trip, round_trip_p99, ..Network::QUIET });
+        plan.setup.latency = round_trip / 2;
+        plan
+    });
+    // A put needs four round trips, so one that waited for credit for long would take more than five.
+    let puts = tally.figures.of(Request::Put);
+    assert!(puts.quantile(0.5) <= 5 * 30 * MILLI, "{}", tally.figures);
+}
