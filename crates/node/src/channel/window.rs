@@ -274,7 +274,7 @@ mod tests {
         for (rate, distance) in [(100, 1), (2, 1), (100, 1), (100, 80), (10, 80), (50, 2)] {
             let (used, queue) = fill(&mut path, 6000, rate, |_| distance);
             assert!(
-                used > 0.9 && queue < 25.0,
+                used > 0.9 && queue < (20 + distance / 2) as f64,
                 "{used} and {queue} ms at {rate} over {distance} ms"
             );
         }
