@@ -41,8 +41,6 @@ pub struct Head {
     /// The bytes of the sender's writes that the receiver has yet to answer, and all that it has, modulo 2^32.
     pub owed: U32,
     pub answered: U32,
-    /// For how many milliseconds the sender's next write has waited for credit.
-    pub waited: U16,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
     pub flags: u8,

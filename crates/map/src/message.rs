@@ -87,8 +87,7 @@ pub struct Reach {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strain {
     /// By how much the thread would have been late for a request that came at a random moment, in most tenths of a
-    /// second. Its own long turns count, and so does time for which it was kept from running. It is at least as
-    /// long as most origins' writes wait for its credit, since credit keeps the queue out of a narrow link.
+    /// second. Its own long turns count, and so does time for which it was kept from running.
     pub wait: Duration,
     pub busy_percent: u8,
     /// What it has served as a steward.

@@ -41,8 +41,8 @@ pub struct Account {
     /// All bytes that were ever answered, modulo 2^32, and when the last were, or the first went out that are owed.
     answered: u32,
     progressed: Moment,
-    /// For how long the first write in its line has waited, and whether only bulk ones do.
-    pub waited: Option<Duration>,
+    /// Whether any write waits in its line, and whether only bulk ones do.
+    pub is_awaited: bool,
     pub is_bulk: bool,
 }
 
@@ -87,8 +87,6 @@ pub struct Grant {
     completed: Carried,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
-    /// From its latest head.
-    pub waited: Duration,
 }
 
 impl Grant {
@@ -128,9 +126,6 @@ impl Credit {
         [head.credit, head.owed] =
             [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
-        head.waited = u16::try_from(account.waited.unwrap_or_default().as_millis())
-            .unwrap_or(u16::MAX)
-            .into();
         head.flags |= if account.is_bulk { Head::BULK } else { 0 };
         head
     }
@@ -149,7 +144,6 @@ impl Credit {
         grant.answered = grant.answered.wrapping_add(completed as u32);
         grant.completed.add(completed, LONG_LAG, now);
         grant.most = BURST + grant.completed().max(share);
-        grant.waited = Duration::from_millis(head.waited.get().into());
         let sample = Sample {
             in_flight: head.owed.get() as usize,
             completed,

@@ -138,14 +138,6 @@ impl Peers {
         self.all().map(|session| session.queueing(now)).max().unwrap_or_default()
     }
 
-    /// For how long the typical other member's writes wait for this node's credit.
-    pub fn credit_wait(&self) -> Duration {
-        let others = self.all().filter(|it| it.peer != self.me && it.credit.grant.completed() > 0);
-        let mut waits = Vec::from_iter(others.map(|it| it.credit.grant.waited));
-        waits.sort_unstable();
-        waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
-    }
-
     /// Whether a member has not been heard for this long, though it should have been.
     pub fn is_silent(&self, incarnation: Incarnation, now: Moment, span: Duration) -> bool {
         self.with(incarnation).is_some_and(|session| self.silence(session, now) >= span)

@@ -37,11 +37,11 @@ impl Reporter {
     }
 
     /// It looks as far back as round trips do, and as they do leaves a single stall out.
-    fn strain(&mut self, report: &Report, for_credit: Duration) -> Strain {
+    fn strain(&mut self, report: &Report) -> Strain {
         let micros = report.micros.max(1);
         let wait = std::mem::take(&mut self.squares) / u128::from(2 * micros);
         self.waits.rotate_right(1);
-        self.waits[0] = Duration::from_micros(wait as u64).max(for_credit);
+        self.waits[0] = Duration::from_micros(wait as u64);
         let served = report.shards.iter().map(|it| u64::from(it.lookups) + u64::from(it.writes));
         Strain {
             wait: most_within(self.waits).unwrap_or_default(),
@@ -142,7 +142,7 @@ impl Node {
             slow_peers: ctx.peers.slow(),
             silent_servers: ctx.pool.silent(ctx.now),
             links: ctx.pool.links(ctx.now),
-            strain: self.reporter.strain(report, ctx.peers.credit_wait()),
+            strain: self.reporter.strain(report),
             stall: self.reporter.stall(),
             writing_to: ctx.pool.writing_to(),
             is_guest: ctx.config.is_guest(),
@@ -182,7 +182,7 @@ mod tests {
         let waits = [0, 0, 80, 0, 0, 80, 80].map(|overdue| {
             now = now + RENEWAL;
             reporter.time_pool_round(now, Moment(now.0 - overdue * 1_000_000), now);
-            reporter.strain(&report, Duration::ZERO).wait.as_millis()
+            reporter.strain(&report).wait.as_millis()
         });
         assert_eq!(waits, [0, 0, 0, 0, 0, 0, 32]);
     }

@@ -243,7 +243,7 @@ impl Writing {
         let session = self.steward.take().and_then(|steward| ctx.peers.session(steward));
         session.is_some_and(|session| {
             session.credit.account.repay(self.lane(), self.cost(), ctx.now);
-            session.credit.account.waited.is_some()
+            session.credit.account.is_awaited
         })
     }
 }

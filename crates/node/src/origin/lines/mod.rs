@@ -190,7 +190,7 @@ impl Origin {
             let firsts = line.lanes.each_ref().map(|queue| queue.waiters.front());
             if let Some(session) = ctx.peers.named(steward).and_then(|it| ctx.peers.session(it)) {
                 let account = &mut session.credit.account;
-                account.waited = firsts.into_iter().flatten().map(|it| ctx.now - it.since).max();
+                account.is_awaited = line.bytes > 0;
                 account.is_bulk = matches!(firsts, [None, None, Some(_)]);
             }
             line.bytes > 0
