@@ -162,14 +162,18 @@ impl Control {
             };
             return self.excess = None;
         }
-        let with_delay = round_trip + delay;
-        let fresh = |cuts| Excess { since: now, completed: 0, round_trip, with_delay, cuts };
+        let none = Duration::MAX;
+        let fresh =
+            |cuts| Excess { since: now, completed: 0, round_trip: none, with_delay: none, cuts };
         let Some(excess) = &mut self.excess else { return self.excess = Some(fresh(0)) };
         excess.completed += completed;
-        (excess.round_trip, excess.with_delay) =
-            (excess.round_trip.min(round_trip), excess.with_delay.min(with_delay));
         // Only a round trip that began since can show that the queue stands, or that the last cut was not enough.
-        if now - excess.since < INTERVAL || began < excess.since {
+        if began < excess.since {
+            return;
+        }
+        excess.round_trip = excess.round_trip.min(round_trip);
+        excess.with_delay = excess.with_delay.min(round_trip + delay);
+        if now - excess.since < INTERVAL {
             return;
         }
         // It aims below a base that has been raised, so that a queue which was taken for distance is found out.
