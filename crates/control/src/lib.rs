@@ -29,14 +29,11 @@ pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
 pub use io::{
-    Findings, Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request,
-    Ruling, Seed,
+    Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };
 pub use roll::LINK_SILENCE;
 pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 6;
-/// The oldest version that is read.
-pub const OLDEST_STATE_FORMAT: u16 = 2;
+pub const STATE_FORMAT: u16 = 8;

@@ -18,4 +18,3 @@ mod repair;
 mod room;
 mod shrinking;
 mod stranded;
-mod upgrades;

@@ -25,5 +25,4 @@ mod slow;
 mod space;
 mod tables;
 mod untidy;
-mod upgrades;
 mod watermarks;

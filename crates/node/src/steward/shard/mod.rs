@@ -2,10 +2,8 @@
 
 pub mod bequests;
 pub mod custody;
-mod disputes;
 pub mod fetch;
 mod forecast;
-mod former;
 pub mod fresh;
 mod growth;
 pub mod index;
@@ -36,7 +34,6 @@ use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::custody::Custody;
-use self::former::Witnesses;
 use self::index::Index;
 use self::rebuild::Rebuild;
 use self::reconcile::Mends;
@@ -88,7 +85,6 @@ pub struct ShardState {
     custody: Custody,
     fill: Fill,
     pub cleaning: Cleaning,
-    witnesses: Witnesses,
     pub latest: Latest,
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
@@ -117,6 +113,8 @@ struct Loading {
 struct Fill {
     /// An insert has found little room.
     crowded: bool,
+    /// Keys have left the places that they had in the last tables of this size.
+    reordered: bool,
     /// A write has found no slot.
     full: bool,
     /// The size of the last draft that did not hold all keys, or zero.
@@ -150,7 +148,7 @@ impl ShardState {
             released,
             needs_all_buckets: false,
             born: row.tables.born,
-            index: Index::new(row.tables.shape()),
+            index: Index::new(row.tables.geometry()),
             loading: Loading::default(),
             custody: Custody::default(),
             fill: Fill::default(),
@@ -161,7 +159,6 @@ impl ShardState {
             census: Census::default(),
             slack: Slack::default(),
             cleaning: Cleaning::default(),
-            witnesses: Witnesses::default(),
             latest: Latest::default(),
             unproven: FxHashMap::default(),
             mends: Mends::default(),
@@ -223,8 +220,9 @@ impl ShardState {
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
         self.loading.forfeit |= self.epoch == epoch && self.has_no_source(ctx);
         // Cached keys get other places, and only a new size makes the scans that are under way begin again.
-        self.fill.crowded |=
+        self.fill.reordered |=
             self.loading.forfeit && self.index.keys().is_none() && self.cache.bytes > 0;
+        self.fill.crowded |= self.fill.reordered;
         // This order can overtake the map that has the acceptance.
         self.renewal.forfeits |= self.epoch == epoch
             && ctx.map.feed.is_guarded()
@@ -233,7 +231,7 @@ impl ShardState {
 
     /// Whether no key has left the place that it had in the last tables of this size.
     pub fn is_in_order(&self) -> bool {
-        self.loading.slotless.is_none()
+        self.loading.slotless.is_none() && !self.fill.reordered
     }
 
     /// Whether keys that were only cached have yet to get their slots in forfeit tables.
