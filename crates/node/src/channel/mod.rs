@@ -23,6 +23,7 @@
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
 mod agenda;
+mod budget;
 pub mod coordinators;
 pub mod credit;
 mod datagram_path;
@@ -30,6 +31,7 @@ mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;
+pub mod liveness;
 pub mod missed_time;
 pub mod peers;
 pub mod pool;
