@@ -6,8 +6,8 @@ use hotshard_sim::*;
 
 use crate::script::{assert_passes, at, by_tables, plan, server};
 
-fn calm_tally(tuning: Tuning, write_percent: u64) -> Tally {
-    assert_passes(4, |seed| {
+fn calm_tally(seeds: u64, tuning: Tuning, write_percent: u64) -> Tally {
+    assert_passes(seeds, |seed| {
         let mut plan = plan(seed);
         plan.setup.tuning = tuning;
         (plan.setup.shards, plan.setup.servers, plan.setup.first_buckets) = (4, 6, 64);
@@ -18,7 +18,7 @@ fn calm_tally(tuning: Tuning, write_percent: u64) -> Tally {
 
 /// Each count for a lookup that the reader answered.
 fn calm(route: Route, write_percent: u64) -> impl Fn(&str) -> f64 {
-    let tally = calm_tally(Tuning { route, ..Tuning::default() }, write_percent);
+    let tally = calm_tally(4, Tuning { route, ..Tuning::default() }, write_percent);
     let count = move |name: &str| {
         tally.counts.get(&*format!("{name} under load")).map_or(0.0, |it| *it as f64)
     };
@@ -51,11 +51,12 @@ fn writes_send_hardly_a_lookup_to_its_steward() {
 }
 
 /// A batch has many packets, and one in fifty is late. With a third round trip, hardly any would be in time.
+/// Each run ends with faults that its seed draws, so four seeds give anything from 49 to 53%.
 #[test]
 fn the_median_batch_takes_two_round_trips_by_any_route() {
     for route in [Route::Auto, Route::Table, Route::Owner] {
         for no_copies in [false, true] {
-            let counts = calm_tally(Tuning { route, no_copies, ..Tuning::default() }, 0).counts;
+            let counts = calm_tally(16, Tuning { route, no_copies, ..Tuning::default() }, 0).counts;
             let [quick, slow] =
                 ["batches within two round trips", "slower batches"].map(|it| counts[it]);
             assert!(quick > slow, "{route:?}, {no_copies}: {quick} and {slow}");
