@@ -172,3 +172,62 @@ fn a_few_changes_are_kept_for_a_ledger_however_many_servers_restart() {
     .counts;
     assert!(counts["stubs adopted"] > RESTARTS, "{counts:#?}");
 }
+
+/// Its changes take over a quarter of the pool.
+#[test]
+fn an_absent_ledger_keeps_its_changes_in_whatever_room_the_data_leaves() {
+    assert_passes(feed_seeds(3), |seed| {
+        let mut plan = away_while_cleaning(seed);
+        (plan.setup.ledger, plan.load.span) = (Some(("k1", Gaps::Forbidden)), 1700 * MILLI);
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(1500))])];
+        plan
+    });
+}
+
+/// The pool is nearly all garbage, so it is short of room until the cleaner has caught up.
+#[test]
+fn garbage_and_a_failed_server_cost_an_absent_ledger_nothing() {
+    assert_passes(feed_seeds(6), |seed| {
+        let mut plan = away_while_cleaning(seed);
+        (plan.setup.ledger, plan.load.span) = (Some(("k19", Gaps::Forbidden)), 7000 * MILLI);
+        let failed = server(seed as usize % 3);
+        let fault = if seed.is_multiple_of(2) { crash(1500) } else { Fault::Pause(1500 * MILLI) };
+        plan.scenes = vec![
+            at(3000, LEDGER, &[(0, LEDGER, crash(3900))]),
+            at(5200, failed, &[(0, failed, fault)]),
+        ];
+        plan
+    });
+}
+
+/// Such a pool sets no segments aside for the feed, so each pause mixes its pages with other records.
+#[test]
+fn a_dozen_pauses_of_servers_cost_the_absent_ledger_of_a_small_pool_nothing() {
+    const PAUSES: u64 = 12;
+    assert_passes(feed_seeds(3), |seed| {
+        let (mut plan, span) = (away_while_cleaning(seed), 1500 * (PAUSES + 1));
+        (plan.setup.ledger, plan.setup.region_bytes) =
+            (Some(("k9", Gaps::Forbidden)), 88 * SEGMENT);
+        (plan.load.keys, plan.load.most_value_bytes) = (80, SEGMENT / 8);
+        (plan.load.rate, plan.load.span) = (250, span * MILLI);
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(span))])];
+        plan.scenes.extend((1..=PAUSES).map(|nth| {
+            let paused = server((seed + nth) as usize % 3);
+            at(1500 * nth, paused, &[(0, paused, Fault::Pause(1000 * MILLI))])
+        }));
+        plan
+    });
+}
+
+/// Its changes would fill the pool twice. With its guest's death the only fault, no write may be refused.
+#[test]
+fn an_absent_ledger_is_dropped_before_a_write_lacks_room() {
+    let counts = assert_passes(feed_seeds(3), |seed| {
+        let mut plan = away_while_cleaning(seed);
+        (plan.setup.ledger, plan.load.span) = (Some(("k", Gaps::Allowed)), 6200 * MILLI);
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(6000))])];
+        plan
+    })
+    .counts;
+    assert_eq!(counts["gaps in the feed"], feed_seeds(3), "{counts:#?}");
+}
