@@ -119,14 +119,16 @@ impl Layout {
                 .flag("--memory", spec.node_memory)
                 .optional("--redis", process.redis)
                 .optional("--password-file", manifest.password_file.as_deref().map(Path::display)),
-            Role::Coordinator => line
-                .flag("--id", process.index)
-                .optional("--data", process.data.as_deref().map(Path::display))
-                .flag("--memory-servers", self.addresses(Role::MemoryServer).join(","))
-                .flag("--nodes", spec.nodes)
-                .flag("--shards", spec.shards)
-                .flag("--segment-size", spec.segment_bytes)
-                .optional("--expected-keys", spec.expected_keys),
+            Role::Coordinator => {
+                line.0.extend(spec.ledger.iter().map(|it| format!("--ledger-prefix={it}")));
+                line.flag("--id", process.index)
+                    .optional("--data", process.data.as_deref().map(Path::display))
+                    .flag("--memory-servers", self.addresses(Role::MemoryServer).join(","))
+                    .flag("--nodes", spec.nodes)
+                    .flag("--shards", spec.shards)
+                    .flag("--segment-size", spec.segment_bytes)
+                    .optional("--expected-keys", spec.expected_keys)
+            }
             Role::Ledger => {
                 line.0.extend(spec.ledger.iter().map(|prefix| format!("--prefix={prefix}")));
                 line.optional("--data", process.data.as_deref().map(Path::display))

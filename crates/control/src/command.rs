@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::Uptime;
-use hotshard_map::{Applicant, Proposal, Rack, Rules, Settings, Space};
+use hotshard_map::{Applicant, Proposal, Rack, Rules, Settings, Space, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -193,4 +194,18 @@ pub(crate) enum Step {
     RuleOnTables(Vec<(ShardId, crate::Ruling)>),
     /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
     AwaitHolder(Incarnation, hotshard_map::Applicant),
+    Feed(FeedStep),
+}
+
+/// What the leader decides about ledgers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FeedStep {
+    /// Guards these prefixes of a new cluster, since ledgers may yet bring values for them.
+    Expect(Vec<Vec<u8>>),
+    /// Ends that guard, unless a ledger or a restore has brought any.
+    Open(Vec<u8>),
+    /// Drops the ledgers that still need this item.
+    Drop(Topic),
+    /// Raises [`hotshard_map::Feed::aged`].
+    Aged(Vec<(Topic, Progress)>),
 }

@@ -6,8 +6,8 @@ use hotshard_format::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FENCE_WORDS;
 use serde::{Deserialize, Serialize};
 
-/// The first leader commits its own, and from then on that one counts. Only `servers` is read
-/// again: a leader adds the addresses that the cluster has never known.
+/// The first leader commits its own, and from then on that one counts. Only `ledgers` and `servers`
+/// are read again: a leader adds the addresses that the cluster has never known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
     pub shards: u32,
@@ -19,6 +19,10 @@ pub struct Config {
     /// How many nodes that take shards must have joined before the cluster forms.
     pub nodes: u32,
     pub policy: Policy,
+    /// Keys with these prefixes wait for a restore from the start, since a ledger may have their past.
+    pub ledger_prefixes: Vec<String>,
+    /// Once so many ledgers of such a prefix have joined with no values, it has no past and waits no more.
+    pub ledgers: u32,
 }
 
 /// How shards are placed. All but the first exist to be compared with it.
@@ -55,6 +59,8 @@ impl Default for Config {
             servers: Vec::new(),
             nodes: 1,
             policy: Policy::default(),
+            ledger_prefixes: Vec::new(),
+            ledgers: 1,
         }
     }
 }
@@ -83,6 +89,7 @@ impl Config {
             ("segment_bytes", MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES, self.segment_bytes),
             ("first_buckets", 1, Cursor::BUCKETS, self.first_buckets),
             ("nodes", 1, FENCE_WORDS.into(), self.nodes),
+            ("ledgers", 1, FENCE_WORDS.into(), self.ledgers),
         ];
         for (setting, least, most, given) in ranges {
             if !(least..=most).contains(&given) {

@@ -55,6 +55,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .flat_map(|ledger| &ledger.prefixes)
             .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
             .chain(&map.feed.restores.kept)
+            .chain(map.feed.restores.expected())
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
         unrestored_prefixes: map.feed.restores.guarded_prefixes().len() as u64,
@@ -275,7 +276,13 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
-    if status.unrestored_prefixes > 0 {
+    if view.map.feed.restores.expected().next().is_some() {
+        problems.push(format!(
+            "a ledger's keys wait for `hotshard restore`, unless all their ledgers ({}) join with empty \
+             folders; if no folder has values for them, run `hotshard accept-loss --no-restore`",
+            view.config.ledgers
+        ));
+    } else if status.unrestored_prefixes > 0 {
         problems.push("a ledger's keys wait for `hotshard restore`; if its folder is gone, run `hotshard accept-loss --no-restore`".to_owned());
     }
     if status.space == Space::Full {

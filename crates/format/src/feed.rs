@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -54,6 +55,9 @@ impl Selection {
         })
     }
 }
+
+/// A ledger that is not behind has read a page after this time.
+pub const AGED: Duration = Duration::from_secs(1);
 
 /// How far a steward's feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

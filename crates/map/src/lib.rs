@@ -39,7 +39,7 @@ pub use message::{
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
-pub use restores::{Guard, RestoreStep, Restores, Run};
+pub use restores::{Guard, RestoreStep, Restores, Run, overlap};
 pub use rows::*;
 pub use stubs::{StubChange, Stubs};
 pub use twin::Twin;

@@ -68,6 +68,11 @@ impl Restores {
         !self.awaited.is_empty() || self.runs.iter().any(|run| !run.has_ended)
     }
 
+    /// The prefixes that wait only because they were named at the cluster's creation. No folder has brought values yet.
+    pub fn expected(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.awaited.keys().filter(|prefix| !self.kept.iter().any(|it| overlap(it, prefix)))
+    }
+
     /// The prefixes of which some keys may have a guard.
     pub fn guarded_prefixes(&self) -> BTreeSet<&Vec<u8>> {
         let under_way = self.runs.iter().filter(|run| !run.has_ended);
@@ -126,5 +131,10 @@ impl Restores {
 
 /// Whether a key with the prefix may be among these.
 fn meets(keys: &Selection, prefix: &[u8]) -> bool {
-    keys.prefixes.iter().any(|own| own.starts_with(prefix) || prefix.starts_with(own))
+    keys.prefixes.iter().any(|own| overlap(own, prefix))
+}
+
+/// Whether some key has both prefixes.
+pub fn overlap(first: &[u8], second: &[u8]) -> bool {
+    first.starts_with(second) || second.starts_with(first)
 }

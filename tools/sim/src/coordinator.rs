@@ -31,6 +31,7 @@ impl World {
             servers: (0..setup.servers).map(|s| Host::Server(s).to_string()).collect(),
             nodes: awaited as u32,
             policy: setup.policy,
+            ..Config::default()
         };
         let random = [self.dice.any(), self.dice.any()];
         let seed = Seed { id: c as u64, voters: COORDINATORS as u8, random };

@@ -2,6 +2,7 @@
 
 mod last_changes;
 mod loading;
+mod named;
 mod restoring;
 mod traffic;
 

@@ -67,6 +67,9 @@ fn the_readmes_ledger_and_the_packaged_one_follow_every_key_that_the_readme_char
     let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let [readme, packaged] = ["README.md", "packaging/config/ledger.toml"]
         .map(|name| fs::read_to_string(top.join(name)).unwrap());
+    let prefixes = packaged.lines().find(|line| line.starts_with("prefix = ")).unwrap();
+    let coordinator = fs::read_to_string(top.join("packaging/config/coordinator.toml")).unwrap();
+    assert!(coordinator.contains(&format!("\nledger-{prefixes}\n")));
     let up = readme.lines().find(|line| line.starts_with("hotshard up --ledger")).unwrap();
     let words = Vec::from_iter(readme.split_whitespace());
     let commands = ["HS.SPEND", "HS.HSPEND", "HS.INCRBY"];

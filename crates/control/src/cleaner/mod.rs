@@ -324,9 +324,10 @@ impl Cleaner {
         (surveyed / DENSE + since as f64).min(segments as f64)
     }
 
-    /// The segments above the reserve that the live data does not need.
+    /// The segments above the reserve that neither the live data nor a ledger needs.
     fn spare(&self, supply: Supply, view: View) -> u64 {
-        supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64)
+        let retained = view.state.retained_room();
+        supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64 + retained)
     }
 
     /// Whether the free space only looks free, because the missing second replicas will take it all.

@@ -5,6 +5,7 @@
 mod batcher;
 pub(crate) mod group;
 mod last_rack;
+mod ledgers;
 mod loss;
 mod members;
 mod muster;
@@ -23,7 +24,7 @@ use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
 use crate::clock::{Awake, Streak, TICK};
-use crate::command::{Command, Hints, Step};
+use crate::command::{Command, FeedStep, Hints, Step};
 use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::repair::Repairer;
@@ -32,6 +33,7 @@ use crate::{Output, Probe, Probed};
 use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
 use group::{LASTING, OUTDONE};
 pub(crate) use last_rack::has_one_domain;
+use ledgers::LedgerWatch;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
@@ -55,6 +57,7 @@ pub(crate) struct Leader {
     pub planner: Planner,
     repairer: Repairer,
     spreader: Spreader,
+    ledgers: LedgerWatch,
     acceptance: Acceptance,
     muster: Muster,
     /// Since when the usable servers have all been in one rack.
@@ -81,6 +84,7 @@ impl Leader {
             planner: Planner::default(),
             repairer: Repairer::default(),
             spreader: Spreader::default(),
+            ledgers: LedgerWatch::default(),
             acceptance: Acceptance::default(),
             muster: Muster::default(),
             one_rack_since: None,
@@ -215,12 +219,15 @@ impl Leader {
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
             steps.extend([create(view), Step::Adopt(Rules::LATEST)]);
+            let prefixes = view.config.ledger_prefixes.iter().map(|it| it.clone().into_bytes());
+            steps.push(Step::Feed(FeedStep::Expect(prefixes.collect())));
             return;
         }
         let is_outdone = !view.group.successors().is_empty();
         let given_up = self.outdone.lasted(is_outdone, HAND_OVER, view.awake);
         self.members.decide(view, is_outdone && !given_up, steps);
         self.servers.decide(view, steps);
+        self.ledgers.decide(view, &self.servers, steps);
         if view.state.formed() {
             steps.extend(self.go_on_in_last_rack(view));
             steps.extend(view.second.end(view, &self.reports));

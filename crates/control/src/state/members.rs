@@ -39,6 +39,7 @@ impl State {
             self.tally.evictions += 1;
             self.remove_member(id);
             self.await_fence(id);
+            self.list_open_segments(id);
         }
     }
 

@@ -259,6 +259,7 @@ impl State {
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::Restore(step) => self.restore_step(step),
+            Step::Feed(step) => self.feed_step(step),
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),

@@ -219,7 +219,7 @@ fn a_dozen_pauses_of_servers_cost_the_absent_ledger_of_a_small_pool_nothing() {
     });
 }
 
-/// Its changes would fill the pool twice. With its guest's death the only fault, no write may be refused.
+/// Its changes would fill the pool twice.
 #[test]
 fn an_absent_ledger_is_dropped_before_a_write_lacks_room() {
     let counts = assert_passes(feed_seeds(3), |seed| {
@@ -230,4 +230,5 @@ fn an_absent_ledger_is_dropped_before_a_write_lacks_room() {
     })
     .counts;
     assert_eq!(counts["gaps in the feed"], feed_seeds(3), "{counts:#?}");
+    assert_eq!(counts.get("maps with no room").unwrap_or(&0), &0, "puts were stopped");
 }

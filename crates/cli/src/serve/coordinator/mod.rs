@@ -59,6 +59,12 @@ struct Creation {
     /// How many keys to size the first tables for. Tables grow when there are more
     #[arg(long, value_name = "N")]
     expected_keys: Option<u64>,
+    /// The ledgers' prefixes. Their keys take only SET and DEL until they are restored, or prove to be new
+    #[arg(long, value_name = "TEXT", num_args = 1..)]
+    ledger_prefix: Vec<String>,
+    /// How many ledgers follow each of those. The keys are new if all join with empty folders
+    #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().ledgers, requires = "ledger_prefix")]
+    ledgers: u32,
     // The other policies only show what the planner gains, and are for benchmarks. See journal/design/placement/placement.md.
     /// How shards are placed: planner, or for comparison static, rank or pooled
     #[arg(long, default_value = "planner", value_parser = parse_policy)]
@@ -79,6 +85,8 @@ impl Creation {
             servers,
             nodes,
             policy: self.policy,
+            ledger_prefixes: self.ledger_prefix.clone(),
+            ledgers: self.ledgers,
         })
     }
 }

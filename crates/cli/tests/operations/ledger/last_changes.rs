@@ -7,7 +7,7 @@ use hotshard_map::Map;
 
 use super::restoring::{catch_up, cut_power};
 use super::{ask, tail, with_ledger};
-use crate::support::{Local, PATIENCE, eventually, succeeds};
+use crate::support::{Local, PATIENCE, eventually, fails, succeeds};
 
 const KEYS: u64 = 200;
 
@@ -135,23 +135,21 @@ fn a_ledger_that_was_away_only_while_idle_nodes_died_is_not_behind() {
     restore_without_the_logs_of_ended_nodes(Signal::KILL, 1);
 }
 
-/// A known issue: only a steward that lives tells the map for how long a dead one's pages were there to read.
+/// No node is left to recover their logs, so only the coordinators can tell that the pages were there to read.
 #[test]
-#[should_panic(expected = "the delete is undone")]
 fn a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards() {
-    // On a slow host a steward may live long enough to tell.
-    for _ in 0..3 {
-        let mut local = with_budgets();
-        local.cluster.kill(Role::Ledger, 0).unwrap();
-        ask::<()>(&mut local.redis(0), "DEL budget:0");
-        (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
-        std::thread::sleep(std::time::Duration::from_secs(3));
-        cut_power(&mut local);
-        succeeds(&mut local.command("accept-loss"));
-        local.cluster.restart(Role::Ledger, 0).unwrap();
-        local.wait_serving();
-        local.command("restore ledger-0").output().unwrap();
-        let budget: Option<i64> = ask(&mut local.redis(0), "GET budget:0");
-        assert_eq!(budget, None, "the delete is undone");
-    }
+    let mut local = with_budgets();
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    ask::<()>(&mut local.redis(0), "DEL budget:0");
+    (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    eventually("all are evicted", || local.json("status")["evictions"].as_u64() >= Some(4));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cut_power(&mut local);
+    succeeds(&mut local.command("accept-loss"));
+    local.wait_serving();
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    catch_up(&local, "");
+    fails(&mut local.command("restore ledger-0"), "may be out of date");
+    assert_eq!(ask::<Option<i64>>(&mut local.redis(0), "GET budget:0"), None);
 }

@@ -6,19 +6,15 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
-    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, Space,
-    StubChange, Topic,
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, Mark, Rules, SegmentState, StubChange,
+    Topic,
 };
 
 use super::State;
+use crate::command::FeedStep;
 
-/// One part in this many of the pool may be retained.
-const SHARE: u64 = 8;
-/// The same once the headroom is down to this part. That still covers a ledger which is only a moment behind.
-const SHARE_IN_NEED: u64 = 128;
 /// A ledger counts its ids up from a random number of 63 bits, and takes far fewer than this.
 const IDS_OF_A_PROCESS: u64 = 1 << 20;
-const LEAST_SEGMENTS: u64 = 2;
 /// Every member has the items in its map, so there are at most this many beside one for each retained block.
 const MOST_ITEMS: usize = 1 << 17;
 
@@ -34,14 +30,7 @@ impl State {
                     self.follow(from, id, former, prefixes);
                 }
             }
-            FeedProposal::Aged(all) => {
-                for (topic, progress) in all {
-                    let feed = &self.map.feed;
-                    if feed.items.contains_key(&topic) && feed.aged.get(&topic) < Some(&progress) {
-                        self.change(Change::Feed(FeedChange::Aged(topic, progress)));
-                    }
-                }
-            }
+            FeedProposal::Aged(all) => self.age_pages(all),
             FeedProposal::Probe(id, version) => {
                 if let Some(row) =
                     self.map.feed.ledgers.get(&id).filter(|_| version == self.map.version)
@@ -79,6 +68,24 @@ impl State {
                     self.change(Change::Feed(FeedChange::Ledger(id, Some(row))));
                 }
                 topics.into_iter().for_each(|topic| self.release_item(id, topic));
+            }
+        }
+    }
+
+    pub(super) fn feed_step(&mut self, step: FeedStep) {
+        match step {
+            FeedStep::Expect(prefixes) => self.expect_ledgers(prefixes),
+            FeedStep::Open(prefix) => self.open_expected(&prefix),
+            FeedStep::Drop(topic) => self.drop_readers(topic),
+            FeedStep::Aged(all) => self.age_pages(all),
+        }
+    }
+
+    fn age_pages(&mut self, all: Vec<(Topic, Progress)>) {
+        for (topic, progress) in all {
+            let feed = &self.map.feed;
+            if feed.items.contains_key(&topic) && feed.aged.get(&topic) < Some(&progress) {
+                self.change(Change::Feed(FeedChange::Aged(topic, progress)));
             }
         }
     }
@@ -154,7 +161,7 @@ impl State {
     }
 
     /// The node may have died before it could list a segment, so all that can have a batch are listed.
-    pub(super) fn end_feed(&mut self, writer: Incarnation, border: Border) {
+    pub(super) fn list_open_segments(&mut self, writer: Incarnation) {
         if self.map.feed.ledgers.is_empty() {
             return;
         }
@@ -164,6 +171,13 @@ impl State {
         for topic in Vec::from_iter(footed.filter(|topic| self.is_open(*topic))) {
             self.list(topic, None);
         }
+    }
+
+    pub(super) fn end_feed(&mut self, writer: Incarnation, border: Border) {
+        if self.map.feed.ledgers.is_empty() {
+            return;
+        }
+        self.list_open_segments(writer);
         let own = self.map.all_shards().filter(|(_, row)| row.placement.steward == writer);
         self.draw_border(writer, border, own.map(|(id, _)| id).collect());
     }
@@ -195,17 +209,17 @@ impl State {
         }
     }
 
-    fn item_of(&self, id: SegmentId) -> Option<&Item> {
+    fn topic_of(&self, id: SegmentId) -> Option<Topic> {
         let version = self.map.log_segment(id)?.born;
         let first = Topic { version, writer: Incarnation(0), segment: None };
         let mut born_together =
             self.map.feed.items.range(first..Topic { version: version.next(), ..first });
-        born_together.find(|(topic, _)| topic.segment == Some(id)).map(|(_, item)| item)
+        born_together.find(|(topic, _)| topic.segment == Some(id)).map(|(topic, _)| *topic)
     }
 
     /// Keeps the memory of a segment that is leaving the map if a ledger needs it, and says whether it did.
     pub(super) fn retain(&mut self, id: SegmentId) -> bool {
-        let is_needed = self.item_of(id).is_some() && upheld(Rule::RetainFeed);
+        let is_needed = self.topic_of(id).is_some() && upheld(Rule::RetainFeed);
         if let Some(mut row) = self.map.segment(id).filter(|_| is_needed).cloned() {
             row.state = SegmentState::Sealed;
             self.change(Change::Feed(FeedChange::Retained(id, Some(row))));
@@ -222,28 +236,37 @@ impl State {
         }
     }
 
-    /// Drops the ledgers that are furthest behind, until the feed is in nobody's way.
+    /// Drops ledgers until the feed bloats no map and blocks no table. The leader decides about its room.
     pub(super) fn bound_feed(&mut self) {
-        while let Some(item) = self.item_in_the_way() {
-            for id in item.readers.clone() {
-                let prefixes = self.map.feed.ledgers[&id].prefixes.clone();
-                if !self.map.before(Rules::V0_5) {
-                    self.change(Change::Feed(FeedChange::Dropped(id, Some(prefixes.clone()))));
-                }
-                self.note_kept(prefixes);
-                self.drop_ledger(id);
-            }
-            self.drop_useless_twins();
+        while let Some(topic) = self.item_in_the_way() {
+            self.drop_readers(topic);
         }
     }
 
+    fn drop_readers(&mut self, topic: Topic) {
+        let Some(item) = self.map.feed.items.get(&topic) else { return };
+        for id in item.readers.clone() {
+            let prefixes = self.map.feed.ledgers[&id].prefixes.clone();
+            if !self.map.before(Rules::V0_5) {
+                self.change(Change::Feed(FeedChange::Dropped(id, Some(prefixes.clone()))));
+            }
+            self.note_kept(prefixes);
+            self.drop_ledger(id);
+        }
+        self.drop_useless_twins();
+    }
+
+    pub(crate) fn oldest_retained(&self) -> Option<Topic> {
+        self.topic_of(*self.map.feed.retained.iter().min_by_key(|(_, row)| row.born)?.0)
+    }
+
     /// The blocks that the retained segments will take once they have their stubs.
-    fn retained_need(&self) -> u64 {
+    pub(crate) fn retained_need(&self) -> u64 {
         self.in_blocks(self.map.feed.retained.keys().map(|id| self.map.needed_bytes(*id)))
     }
 
     /// Those that they take now.
-    fn retained_room(&self) -> u64 {
+    pub(crate) fn retained_room(&self) -> u64 {
         self.in_blocks(self.map.feed.retained.iter().map(|(id, row)| {
             let lengths = row.replicas.iter().map(|it| self.map.extent_bytes(*it));
             lengths.max().unwrap_or_else(|| self.map.needed_bytes(*id))
@@ -254,27 +277,16 @@ impl State {
         lengths.map(u64::from).sum::<u64>().div_ceil(self.map.settings.segment_bytes.into())
     }
 
-    fn item_in_the_way(&self) -> Option<&Item> {
+    fn item_in_the_way(&self) -> Option<Topic> {
         let (items, retained) = (&self.map.feed.items, &self.map.feed.retained);
         if items.len() > MOST_ITEMS && items.len() > self.retained_room() as usize + MOST_ITEMS {
             // The oldest may be an idle steward's open segment, which every ledger needs.
-            return items.iter().find(|(topic, _)| !self.is_open(**topic)).map(|(_, item)| item);
+            return items.keys().copied().find(|topic| !self.is_open(*topic));
         }
         retained.first_key_value()?;
-        let supply = self.supply();
-        let least = (supply.capacity / SHARE_IN_NEED).max(LEAST_SEGMENTS);
-        let is_ample = self.map.globals.space == Space::Ample && supply.headroom() > least;
-        // While there is room, a segment has time to get its stubs.
-        let (most, taken): (u64, fn(&Self) -> u64) = match is_ample {
-            true => (least.max(supply.capacity / SHARE), Self::retained_need),
-            false => (least, Self::retained_room),
-        };
-        if retained.len() as u64 > most && taken(self) > most {
-            return self.item_of(*retained.iter().min_by_key(|(_, row)| row.born)?.0);
-        }
         self.pool.arenas.values().find(|arena| !arena.site.range.is_empty())?;
         let in_site = |replica| self.pool.is_in_site(replica, &self.map);
-        self.item_of(*retained.iter().find(|(_, row)| row.replicas.iter().any(in_site))?.0)
+        self.topic_of(*retained.iter().find(|(_, row)| row.replicas.iter().any(in_site))?.0)
     }
 }
 

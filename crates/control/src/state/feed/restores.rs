@@ -2,7 +2,7 @@
 
 use hotshard_format::feed::Selection;
 use hotshard_format::ids::MapVersion;
-use hotshard_map::{Change, FeedChange, Guard, RestoreStep, Restores, Rules};
+use hotshard_map::{Change, FeedChange, Guard, RestoreStep, Restores, Rules, overlap};
 
 use crate::state::State;
 
@@ -30,6 +30,20 @@ impl State {
             }
             it.guarded = version;
         });
+    }
+
+    /// No node serves before the cluster has formed, so this needs no barrier.
+    pub(super) fn expect_ledgers(&mut self, prefixes: Vec<Vec<u8>>) {
+        if !self.formed() {
+            let guards = prefixes.into_iter().map(|prefix| (prefix, Guard::Foreign));
+            self.edit_restores(|it| it.awaited.extend(guards));
+        }
+    }
+
+    pub(super) fn open_expected(&mut self, prefix: &[u8]) {
+        if self.map.feed.restores.expected().any(|it| it == prefix) {
+            self.edit_restores(|it| _ = it.awaited.remove(prefix));
+        }
     }
 
     /// A ledger that leaves the map still has its folder.
@@ -94,6 +108,9 @@ impl State {
                 // What an earlier run lacked, this one may not know of.
                 let same = self.map.feed.restores.runs.iter().find(|it| it.keys == run.keys);
                 run.lacked_ids = same.and_then(|it| it.lacked_ids);
+                let mut brought = run.keys.prefixes.clone();
+                brought.retain(|own| self.map.feed.restores.expected().any(|it| overlap(own, it)));
+                self.note_kept(brought);
                 if self.map.feed.restores.guard_of_any(&run.keys) < Some(run.guard) {
                     // A run guards its own keys. Other parts wait too if their past may lie elsewhere.
                     let (feed, mut foreign) = (&self.map.feed, run.keys.prefixes.clone());
@@ -230,6 +247,24 @@ mod tests {
             state.adopt(Rules::LATEST);
             let guard = (is_lost && !is_restored).then_some(Guard::Lost);
             assert_eq!(state.map.feed.restores.guard(b"key"), guard);
+        }
+    }
+
+    #[test]
+    fn an_expected_prefix_is_opened_only_if_nothing_has_brought_values_for_it() {
+        let bringers: [fn(&mut State); 4] = [
+            |_| {},
+            |state| state.await_foreign(vec![b"k".into()]),
+            |state| state.await_foreign(vec![b"k:part".into()]),
+            |state| begin(state, 1, Guard::Foreign),
+        ];
+        for (nth, bring) in bringers.into_iter().enumerate() {
+            let mut state = with_servers(3);
+            state.adopt(Rules::LATEST);
+            state.edit_restores(|it| _ = it.awaited.insert(b"k".into(), Guard::Foreign));
+            bring(&mut state);
+            state.open_expected(b"k");
+            assert_eq!(state.map.feed.restores.awaited.contains_key(&b"k"[..]), nth > 0);
         }
     }
 

@@ -163,6 +163,7 @@ impl Cluster {
             servers: servers.iter().map(|server| server.address.clone()).collect(),
             nodes: shape.nodes as u32,
             policy: shape.policy,
+            ..Config::default()
         };
         let mut cluster = Self {
             now: Now::default(),

@@ -5,22 +5,19 @@ use std::time::Duration;
 
 use hotshard_format::batch::{Entry, MOST_FRAMING};
 use hotshard_format::checksum::Address;
-use hotshard_format::feed::{Part, Progress};
+use hotshard_format::feed::{AGED, Part, Progress};
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, REMEMBER_IDS_FOR};
 use hotshard_map::{FeedProposal, Proposal, SegmentState, Topic};
 
 use super::Log;
-use super::ended_feeds::EndedFeeds;
 use super::streams::Stream;
 use crate::context::Context;
 use crate::pace::Every;
 
 /// After this long with no page, a batch is written just to say that the last ones count.
 const LULL: Duration = Duration::from_millis(20);
-/// A ledger that is not behind has read a page after this time. The map then hears of it, at most twice as often.
-pub const AGED: Duration = Duration::from_secs(1);
 
 /// Pages that went to one segment at about one time.
 struct Stretch {
@@ -48,12 +45,11 @@ pub struct Feeder {
     /// Those that the map does not have as [aged](hotshard_map::Feed::aged) yet.
     stretches: Vec<Stretch>,
     ageing: Every,
-    ended: EndedFeeds,
     telling_span: Every,
 }
 
 /// Whether a server still had the item's segment [`AGED`] after that moment.
-pub(super) fn has_aged(ctx: &Context, topic: Topic, since: Moment) -> bool {
+fn has_aged(ctx: &Context, topic: Topic, since: Moment) -> bool {
     let row = topic.segment.and_then(|id| ctx.map.log_segment(id));
     let mut replicas = row.iter().flat_map(|row| &row.replicas);
     replicas.any(|replica| ctx.pool.has_answered(replica.server, since + AGED))
@@ -166,7 +162,6 @@ impl Log {
 
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
         self.feeder.tell_aged(ctx, self.committed);
-        self.feeder.ended.tell_aged(ctx);
         self.feeder.tell_span(ctx);
         if let Some(batch) = self.rescue_pages(ctx) {
             self.feeder.noted = self.feeder.noted.max(batch.next());

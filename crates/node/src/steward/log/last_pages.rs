@@ -6,12 +6,11 @@ use std::collections::VecDeque;
 
 use hotshard_format::batch::{Entry, MOST_FRAMING};
 use hotshard_format::checksum::Address;
-use hotshard_format::feed::Part;
+use hotshard_format::feed::{AGED, Part};
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::time::Moment;
 
 use super::Log;
-use super::feed::AGED;
 use super::streams::Stream;
 use crate::context::Context;
 

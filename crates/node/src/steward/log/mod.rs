@@ -9,7 +9,6 @@
 
 mod catch_up;
 pub mod changes;
-mod ended_feeds;
 mod feed;
 mod first_footers;
 mod footers;

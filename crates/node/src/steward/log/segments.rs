@@ -524,13 +524,6 @@ mod tests {
         assert_each_can_avoid_any_server(&replenished(1 << 30));
     }
 
-    /// A known issue: there they share segments in each pause of a server, which uses up the ledger's room.
-    #[test]
-    #[should_panic(expected = "cannot avoid")]
-    fn they_can_in_a_small_pool_too() {
-        assert_each_can_avoid_any_server(&replenished(16 << 20));
-    }
-
     fn assert_each_can_avoid_any_server(segments: &Segments) {
         for (server, is_feed) in SERVERS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
             let mut own =
