@@ -69,6 +69,11 @@ pub struct Progress {
     pub committed: BatchNumber,
 }
 
+impl Progress {
+    /// Stands for a count that only the steward knew.
+    pub const ALL_PAGES: u64 = u64::MAX;
+}
+
 /// One entry of the feed in a batch's trailer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {

@@ -112,6 +112,8 @@ pub enum FeedProposal {
     IdsSpan(Duration),
     /// The twin that this version began is a stub, and its segment's batches reach at least to `end`. It is dropped.
     Outgrown { segment: SegmentId, begun: MapVersion, end: u32 },
+    /// This member was taken for dead, and its feed has come so far.
+    Lives(Progress),
 }
 
 impl Feed {
@@ -125,6 +127,12 @@ impl Feed {
         let Restores { awaited, kept, runs, .. } = &self.restores;
         self.prefixes().chain(kept).all(|it| awaited.contains_key(it))
             && runs.iter().all(|it| !it.has_ended)
+    }
+
+    /// The items of this steward that are aged to an unknown end, since it was silent.
+    pub fn aged_to_the_end(&self, writer: Incarnation) -> impl Iterator<Item = Topic> {
+        let own = self.aged.iter().filter(move |(topic, _)| topic.writer == writer);
+        own.filter(|(_, aged)| aged.pages == Progress::ALL_PAGES).map(|(topic, _)| *topic)
     }
 
     pub fn has_restored(&self, key: &[u8]) -> bool {

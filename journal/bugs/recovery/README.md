@@ -35,7 +35,7 @@ These bugs are about noticing a failure, taking over from it, and going on after
 | [given-up-keys-return-after-an-upgrade](given-up-keys-return-after-an-upgrade.md) | 2027-01-10 | Keys that were given up under 0.4.0 came back at the next restore. |
 | [empty-ledger-in-a-new-cluster](empty-ledger-in-a-new-cluster.md) | 2027-01-10 | An empty ledger in a new cluster reused numbers, and stayed stale. |
 | [paused-restore-fills-the-disk](paused-restore-fills-the-disk.md) | 2027-01-10 | A paused `restore` filled a running ledger's disk. |
-| [new-cluster-before-its-ledger](new-cluster-before-its-ledger.md) | 2027-01-10 | A new cluster makes a ledger's keys from nothing (open). |
+| [new-cluster-before-its-ledger](new-cluster-before-its-ledger.md) | 2027-01-10 | A new cluster makes a ledger's keys from nothing before the ledger had joined. |
 | [nearly-empty-segments-give-a-gap](nearly-empty-segments-give-a-gap.md) | 2027-01-10 | A few restarts of memory servers gave an absent ledger a gap. |
 | [wait-for-a-restore-has-no-alert](wait-for-a-restore-has-no-alert.md) | 2027-01-10 | No metric showed that spends got `DATALOSS` for want of a restore. |
 | [dropped-ledger-gets-no-warning](dropped-ledger-gets-no-warning.md) | 2027-01-10 | `status` stopped warning of a ledger once its changes were dropped. |

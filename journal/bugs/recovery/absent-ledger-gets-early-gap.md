@@ -36,14 +36,14 @@ The feed got its further segments only by taking them over in a fault, with the 
 A steward now sets empty segments aside for the feed as soon as a ledger is away, and keeps others for the other streams, so that each can avoid any one server.
 The test is `the_feed_of_an_absent_ledger_and_the_other_streams_can_each_avoid_any_server` in `crates/node/src/steward/log/segments.rs`. A steward then has six to eight open segments while a ledger is away.
 
-## Still open: a pool that is half garbage (2027-01-10)
+## A pool that is half garbage (2027-01-10)
 
 An independent test left 10 MB of changes for a stopped ledger in a pool that was 3% live and about half garbage. The drain, pause or kill of one server then dropped the ledger.
 By the code, the pool is short of room for a moment without that server, and the feed's share falls to 1/128 before the cleaner has freed anything. No fix was tried: waiting for the cleaner could make writes wait for a ledger.
-`tools/known-issues/cases/garbage_drops_an_absent_ledger.py` shows it at times.
+`tools/known-issues/cases/garbage_drops_an_absent_ledger.py` showed it at times. [The room now follows the live data](../../design/recovery/room-for-an-absent-ledger.md), which also covers the small pools below.
 
 ## What setting segments aside broke
 
 An independent test stopped the ledger of an empty pool of three servers of 72 MiB. The further segments made it `Full`, and every spend was refused.
 They now count as a steward's extra spares, of which all nodes together may have a sixteenth of the pool. So a pool with under 48 segments for each node sets none aside, and pauses can still drop its ledger.
-`a_small_pool_sets_no_segment_aside_for_an_absent_ledger` tests the first, and `they_can_in_a_small_pool_too` is expected to fail.
+`a_small_pool_sets_no_segment_aside_for_an_absent_ledger` tests the first.

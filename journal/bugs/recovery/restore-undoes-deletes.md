@@ -32,8 +32,19 @@ An id for each write of `--replace` was dropped on paper: a pause or a second ru
 
 An independent test of commit 66ac4412 paused a restore before its run began, and resumed it after another had ended. It reopened the keys, and brought 100 deleted ones back. A run now begins only if the guard and the runs of its keys are as the command saw them, which `a_late_beginning_reopens_nothing` checks.
 
-## Still open: the pool outlives all stewards (2027-01-10)
+## The pool outlives all stewards (2027-01-10)
 
 An independent test of the ledger stopped it, deleted budgets, and killed all nodes at once. The pool lost power up to 5 s later, and `restore` brought the budgets back, though it counted them as doubtful.
-Only a steward that lives tells the map that a dead one's pages have aged. The coordinators could do so from their probes, which was not tried. `restore` would then also refuse a ledger that died together with the nodes and missed nothing.
-`a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards` in `crates/cli/tests/operations/ledger/last_changes.rs` is expected to fail.
+Only a steward that lives tells the map that a dead one's pages have aged.
+
+The leader now does so from its probes, in place of the stewards, which all proposed the same segments.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever a key is doubtful | Every real power cut has such keys. Each would then need `--stale`, which also takes a ledger that is days behind. |
+| Age the pages of evicted stewards | The test still failed. While most nodes are silent, none is evicted. |
+| Remember the time in the leader, and tell the map at the eviction | The coordinators may lose power together with the pool. |
+| Age the pages of silent stewards while a ledger is away | Chosen. A steward that comes back lowers the ages to what it has written, or a later restore would refuse a ledger that had caught up. |
+
+The cost is that `restore` also refuses a ledger that died with all nodes and missed nothing, if the pool and the coordinators outlived them by over a second. If the coordinators died too, nothing can tell this from a power cut.
+The tests are `a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards` and the one after it in `crates/cli/tests/operations/ledger/last_changes.rs`.

@@ -14,3 +14,4 @@ These decisions are about noticing a failure, taking over from it, and going on 
 | [reading-through-a-failover](reading-through-a-failover.md) | 2027-01-08 | How readers get past the watermark of a steward that has died or paused. |
 | [writes-that-outlast-a-failover](writes-that-outlast-a-failover.md) | 2027-01-08 | Where a write's time went when its steward died, under overload and on a slow disk. |
 | [restore-refuses](restore-refuses.md) | 2027-01-10 | Why `restore --replace` no longer takes another restore back. |
+| [room-for-an-absent-ledger](room-for-an-absent-ledger.md) | 2027-01-10 | How much of the pool an absent ledger's changes may hold, with no write waiting for them. |

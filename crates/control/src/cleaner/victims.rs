@@ -35,6 +35,8 @@ pub(super) struct Candidate {
     /// What its extents add to the supply. That is one, unless it is short of a replica or in a site, or
     /// the servers are unevenly full.
     frees: f64,
+    /// A ledger has yet to read it, so emptying it only has it retained.
+    is_held: bool,
     mover: Option<Incarnation>,
 }
 
@@ -98,6 +100,7 @@ pub(super) fn candidates(
                 in_site: row.replicas.iter().any(in_site),
                 live,
                 frees,
+                is_held: state.topic_of(id).is_some(),
                 mover: findings.and_then(|findings| findings.mover(id)),
             })
         })
@@ -139,7 +142,7 @@ impl Selection {
 
     fn surely_frees(&self, candidate: &Candidate) -> f64 {
         let is_slow = candidate.mover.is_some_and(|mover| self.slow.contains(&mover));
-        if is_slow { 0.0 } else { candidate.frees }
+        if is_slow || candidate.is_held { 0.0 } else { candidate.frees }
     }
 
     /// Adds a victim, unless that would take the live bytes over `budget`.
@@ -223,6 +226,7 @@ mod tests {
             in_site: false,
             live,
             frees: 1.0,
+            is_held: false,
             mover: Some(Incarnation(steward)),
         };
         (0..).zip(candidates).map(candidate).collect()

@@ -173,13 +173,13 @@ fn a_few_changes_are_kept_for_a_ledger_however_many_servers_restart() {
     assert!(counts["stubs adopted"] > RESTARTS, "{counts:#?}");
 }
 
-/// Its changes take over a quarter of the pool.
+/// Its changes take about a quarter of the pool.
 #[test]
 fn an_absent_ledger_keeps_its_changes_in_whatever_room_the_data_leaves() {
     assert_passes(feed_seeds(3), |seed| {
         let mut plan = away_while_cleaning(seed);
-        (plan.setup.ledger, plan.load.span) = (Some(("k1", Gaps::Forbidden)), 1700 * MILLI);
-        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(1500))])];
+        (plan.setup.ledger, plan.load.span) = (Some(("k1", Gaps::Forbidden)), 900 * MILLI);
+        plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(700))])];
         plan
     });
 }
@@ -219,12 +219,14 @@ fn a_dozen_pauses_of_servers_cost_the_absent_ledger_of_a_small_pool_nothing() {
     });
 }
 
-/// Its changes would fill the pool twice.
+/// Its changes would overfill the pool.
 #[test]
 fn an_absent_ledger_is_dropped_before_a_write_lacks_room() {
     let counts = assert_passes(feed_seeds(3), |seed| {
         let mut plan = away_while_cleaning(seed);
         (plan.setup.ledger, plan.load.span) = (Some(("k", Gaps::Allowed)), 6200 * MILLI);
+        // Any node's death holds barriers up for a lease, and the free room must last as long.
+        plan.load.rate = 1200;
         plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(6000))])];
         plan
     })

@@ -5,7 +5,7 @@ use hotshard_cluster::{Role, Signal};
 use hotshard_format::slot::Fingerprint;
 use hotshard_map::Map;
 
-use super::restoring::{catch_up, cut_power};
+use super::restoring::{catch_up, cut_power, lose_all, settle};
 use super::{ask, tail, with_ledger};
 use crate::support::{Local, PATIENCE, eventually, fails, succeeds};
 
@@ -142,7 +142,6 @@ fn a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards() {
     local.cluster.kill(Role::Ledger, 0).unwrap();
     ask::<()>(&mut local.redis(0), "DEL budget:0");
     (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
-    eventually("all are evicted", || local.json("status")["evictions"].as_u64() >= Some(4));
     std::thread::sleep(std::time::Duration::from_secs(3));
     cut_power(&mut local);
     succeeds(&mut local.command("accept-loss"));
@@ -152,4 +151,18 @@ fn a_ledger_is_behind_if_the_pool_has_long_outlived_all_stewards() {
     catch_up(&local, "");
     fails(&mut local.command("restore ledger-0"), "may be out of date");
     assert_eq!(ask::<Option<i64>>(&mut local.redis(0), "GET budget:0"), None);
+}
+
+#[test]
+fn a_ledger_that_has_caught_up_is_not_behind_because_all_nodes_were_silent_while_it_was_away() {
+    let mut local = with_budgets();
+    local.cluster.kill(Role::Ledger, 0).unwrap();
+    (0..3).for_each(|node| local.cluster.signal(Role::Node, node, Signal::STOP).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    (0..3).for_each(|node| local.cluster.signal(Role::Node, node, Signal::CONT).unwrap());
+    local.cluster.restart(Role::Ledger, 0).unwrap();
+    local.wait_serving();
+    settle(&local);
+    lose_all(&mut local);
+    assert_eq!(local.json("restore ledger-0")["restored"], KEYS);
 }

@@ -1,4 +1,4 @@
-//! Tells the map when the last pages of a steward that has left are [aged](hotshard_map::Feed::aged).
+//! Tells the map when the last pages of a steward that has left or fallen silent are [aged](hotshard_map::Feed::aged).
 //!
 //! If it had given all its shards away, its last move says how many pages it wrote. Otherwise nothing does, so a
 //! ledger was behind if it has lost one of its segments that it could have read to the end.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use hotshard_format::feed::{AGED, Progress};
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{LEASE, Moment};
-use hotshard_map::{Border, Item, Topic};
+use hotshard_map::{Border, Item, Ledger, Topic};
 
 use super::is_present;
 use crate::command::FeedStep;
@@ -26,7 +26,7 @@ const MOST_AT_ONCE: usize = 1024;
 struct End {
     progress: Progress,
     /// No node has recovered its log, and none may be left that can. A ledger that runs has then read all that
-    /// there is, though it cannot tell yet that there is no more.
+    /// there is, though it cannot tell yet that there is no more. A steward that comes back corrects its ages.
     is_undecided: bool,
 }
 
@@ -43,7 +43,11 @@ impl EndedFeeds {
             return None;
         }
         self.next_look = view.now + LOOK_EVERY;
-        let (map, ends) = (view.map, ends(view));
+        // While most nodes are silent, none is evicted.
+        let is_silent = |id: &Incarnation| !view.leases.renewed_within(*id, LEASE, view.awake);
+        let silent = Vec::from_iter(view.map.members.keys().copied().filter(is_silent));
+        let (map, ends) = (view.map, ends(view, &silent));
+        let is_away = |row: &Ledger| !is_present(row, map) || silent.contains(&row.node);
         let since = |(writer, end): (&Incarnation, &End)| {
             let name = (*writer, end.is_undecided);
             (name, self.seen.get(&name).copied().unwrap_or(view.now))
@@ -52,11 +56,10 @@ impl EndedFeeds {
         let aged = |(&topic, item): (&Topic, &Item)| {
             let End { progress, is_undecided } = *ends.get(&topic.writer)?;
             let since = self.seen[&(topic.writer, is_undecided)];
-            // An eviction comes a lease after the steward's death.
+            // A steward counts as silent about a lease after its death.
             let wait = if is_undecided { AGED.saturating_sub(LEASE) } else { AGED };
             let span = (view.now - since).checked_sub(wait)?;
-            let is_missed =
-                || item.readers.iter().any(|id| !is_present(&map.feed.ledgers[id], map));
+            let is_missed = || item.readers.iter().any(|id| is_away(&map.feed.ledgers[id]));
             let mut replicas = map.log_segment(topic.segment?)?.replicas.iter();
             let is_news = map.feed.aged.get(&topic).is_none_or(|it| it.pages < progress.pages);
             (is_news
@@ -70,9 +73,10 @@ impl EndedFeeds {
     }
 }
 
-fn ends(view: View) -> BTreeMap<Incarnation, End> {
+fn ends(view: View, silent: &[Incarnation]) -> BTreeMap<Incarnation, End> {
     let (feed, mut ends, mut last_moves) = (&view.map.feed, BTreeMap::new(), BTreeMap::new());
-    let all_before = |version| Progress { pages: u64::MAX, version, ..Progress::default() };
+    let all_before =
+        |version| Progress { pages: Progress::ALL_PAGES, version, ..Progress::default() };
     for (topic, item) in &feed.items {
         let progress = match item.border {
             None => None,
@@ -84,7 +88,8 @@ fn ends(view: View) -> BTreeMap<Incarnation, End> {
         };
         ends.extend(progress.map(|progress| (topic.writer, End { progress, is_undecided: false })));
     }
-    for (&writer, _) in view.map.recoveries.iter().filter(|(_, row)| row.tail.is_none()) {
+    let unrecovered = view.map.recoveries.iter().filter(|(_, row)| row.tail.is_none());
+    for &writer in unrecovered.map(|(id, _)| id).chain(silent) {
         let progress = match view.state.holding(writer).shards() {
             0 => last_moves.get(&writer).copied(),
             _ => Some(all_before(view.map.version)),

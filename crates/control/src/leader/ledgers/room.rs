@@ -9,7 +9,6 @@ use crate::command::FeedStep;
 use crate::view::View;
 
 /// One part in this many of the pool covers a ledger that is only a moment behind, so it is never taken away.
-/// Puts count as about to stop once the headroom is as small.
 const LEAST_SHARE: u64 = 128;
 const LEAST_SEGMENTS: u64 = 2;
 
@@ -24,11 +23,13 @@ pub(super) fn reclaim(view: View) -> Option<FeedStep> {
     let least = (supply.capacity / LEAST_SHARE).max(LEAST_SEGMENTS);
     let spare = view.stock.room_without(&[], state).max(0) as u64
         / u64::from(view.map.settings.segment_bytes);
+    // What a dropped ledger held is free only after a barrier, and stewards go on allocating until then.
+    let margin = least.max(supply.reserve / 2);
     let (most, has_time_for_stubs) = match view.map.globals.space {
         Space::Crowded | Space::Full => (least, false),
-        Space::Ample if supply.headroom() > least => (spare, true),
-        // Cleaning has fallen behind. It is to blame only while it has more garbage to free than ledgers hold.
-        Space::Ample | Space::Tight => (spare / 2, false),
+        _ if supply.headroom() > margin => (spare, true),
+        // Puts are about to stop. Ledgers are to blame if they hold more than there is garbage.
+        _ => (spare / 2, false),
     };
     let most = most.max(least);
     let taken = || if has_time_for_stubs { state.retained_need() } else { state.retained_room() };

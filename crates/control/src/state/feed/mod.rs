@@ -31,6 +31,11 @@ impl State {
                 }
             }
             FeedProposal::Aged(all) => self.age_pages(all),
+            FeedProposal::Lives(progress) => {
+                for topic in Vec::from_iter(self.map.feed.aged_to_the_end(from)) {
+                    self.change(Change::Feed(FeedChange::Aged(topic, progress)));
+                }
+            }
             FeedProposal::Probe(id, version) => {
                 if let Some(row) =
                     self.map.feed.ledgers.get(&id).filter(|_| version == self.map.version)
@@ -209,7 +214,8 @@ impl State {
         }
     }
 
-    fn topic_of(&self, id: SegmentId) -> Option<Topic> {
+    /// The item that the segment is, if a ledger needs it.
+    pub(crate) fn topic_of(&self, id: SegmentId) -> Option<Topic> {
         let version = self.map.log_segment(id)?.born;
         let first = Topic { version, writer: Incarnation(0), segment: None };
         let mut born_together =

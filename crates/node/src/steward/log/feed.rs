@@ -45,6 +45,7 @@ pub struct Feeder {
     /// Those that the map does not have as [aged](hotshard_map::Feed::aged) yet.
     stretches: Vec<Stretch>,
     ageing: Every,
+    correcting: Every,
     telling_span: Every,
 }
 
@@ -75,7 +76,8 @@ impl Feeder {
         self.stretches.retain(|it| {
             let may_be_listed = self.segments.contains(&it.topic) && !feed.ledgers.is_empty();
             (may_be_listed || feed.items.contains_key(&it.topic))
-                && feed.aged.get(&it.topic) < Some(&it.progress)
+                && (feed.aged.get(&it.topic))
+                    .is_none_or(|aged| *aged < it.progress || aged.pages == Progress::ALL_PAGES)
         });
         let aged = self
             .stretches
@@ -162,6 +164,11 @@ impl Log {
 
     pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
         self.feeder.tell_aged(ctx, self.committed);
+        if self.feeder.correcting.due(ctx.now, AGED / 2)
+            && ctx.map.feed.aged_to_the_end(ctx.me).next().is_some()
+        {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::Lives(self.surely_fed())));
+        }
         self.feeder.tell_span(ctx);
         if let Some(batch) = self.rescue_pages(ctx) {
             self.feeder.noted = self.feeder.noted.max(batch.next());
