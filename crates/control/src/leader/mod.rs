@@ -17,9 +17,8 @@ mod tables;
 
 use std::time::Duration;
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Map, Proposal, Rules, Settings, ToCoordinator, ToNode};
+use hotshard_map::{ClusterVersion, Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
@@ -119,7 +118,6 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
-                    let Some(each) = self.cleaner.affordable(each, view) else { continue };
                     let Some(each) = self.cleaner.unless_early(from, each) else { continue };
                     self.cleaner.proposed(&each, view);
                     if is_awaited(&each, view.map) {
@@ -176,7 +174,6 @@ impl Leader {
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
             command.hints = self.hints(&command.steps, view);
-            command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);
@@ -218,7 +215,7 @@ impl Leader {
         }
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
-            steps.extend([create(view), Step::Adopt(Rules::LATEST)]);
+            steps.extend([create(view), Step::Adopt(ClusterVersion::LATEST)]);
             let prefixes = view.config.ledger_prefixes.iter().map(|it| it.clone().into_bytes());
             steps.push(Step::Feed(FeedStep::Expect(prefixes.collect())));
             return;
@@ -315,7 +312,6 @@ fn create(view: View) -> Step {
     let settings = Settings {
         cluster: cluster.max(1),
         seed,
-        pool_format: POOL_FORMAT,
         shards: config.shards,
         segment_bytes: config.segment_bytes,
         first_buckets: config.first_buckets,
