@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hotshard_format::encoding::append;
-use postcard::experimental::serialized_size;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use serde::de::DeserializeOwned;
@@ -91,8 +90,7 @@ pub fn write_head(database: &Connection, head: &impl Serialize) -> Result<()> {
 
 /// A checksum that also covers `key`, and then the encoded content.
 pub fn seal(key: &[u8], content: &impl Serialize) -> Vec<u8> {
-    let mut sealed = Vec::with_capacity(8 + serialized_size(content).unwrap_or(0));
-    sealed.extend([0; 8]);
+    let mut sealed = vec![0; 8];
     append(content, &mut sealed);
     let checksum = xxh3_64_with_seed(&sealed[8..], xxh3_64(key));
     sealed[..8].copy_from_slice(&checksum.to_le_bytes());

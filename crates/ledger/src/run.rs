@@ -315,12 +315,10 @@ impl Parts<'_> {
 
     /// Takes out what is there only for other ledgers. Of the rest, it counts the changes and finds the ids' end.
     fn sift(self, page: &mut Page, (changes, latest): (&mut u64, &mut Option<Until>)) {
-        let (mut has_others, mut is_restoring) = (false, false);
-        for (group, _) in Group::all_in(&page.groups) {
-            if !self.selection.has(group.key) {
-                has_others = true;
-                continue;
-            }
+        let (mut own, mut is_restoring) = (Vec::with_capacity(page.groups.len()), false);
+        for (group, bytes) in Group::all_in(&page.groups).filter(|it| self.selection.has(it.0.key))
+        {
+            own.extend_from_slice(bytes);
             for note in group.notes() {
                 is_restoring |=
                     note.asked.op == Op::Remember && note.asked.operand != Note::KEPT_IDS;
@@ -328,10 +326,7 @@ impl Parts<'_> {
                 *latest = Seen::all_in(note.ended.seen).last().map(Seen::until).max(*latest);
             }
         }
-        if has_others {
-            let own = Group::all_in(&page.groups).filter(|it| self.selection.has(it.0.key));
-            page.groups = Vec::from_iter(own.map(|(_, bytes)| bytes)).concat();
-        }
+        page.groups = own;
         if is_restoring {
             self.shared.state.lock().restored = clock::now().moment;
         }

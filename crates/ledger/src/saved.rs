@@ -14,7 +14,7 @@ use crate::feed::{Blocks, name_of};
 use crate::ids::{Ids, Recent};
 use crate::onlooker::Onlooker;
 use crate::standing::Standing;
-use crate::values::{Key, Present, Row, Stamp, Value, Values};
+use crate::values::{Present, Row, Stamp, Value, Values};
 
 /// What a ledger last knew a key to hold. `None` stands for its deletion.
 #[derive(Debug, PartialEq, Eq)]
@@ -46,7 +46,7 @@ pub struct Saved {
     position: Position,
     doubts: Doubts,
     values: Values,
-    unfolded: foldhash::HashMap<Key, Row>,
+    unfolded: foldhash::HashMap<Vec<u8>, Row>,
     /// The block after those.
     end: u64,
 }

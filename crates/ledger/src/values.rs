@@ -12,7 +12,6 @@ use hotshard_format::feed::{Group, Held};
 use hotshard_format::ids::MapVersion;
 use rusqlite::{Connection, Statement};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::Selection;
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
@@ -29,9 +28,6 @@ const SEEK: &str = "SELECT key, body FROM rows WHERE key >= ? ORDER BY key LIMIT
 const FOLD_BYTES: usize = 256 << 20;
 /// No more is added to the log once a reader holds this much of it.
 const MOST_HELD: u64 = 32 << 20;
-
-/// The usual key lies within it, so finding and sorting a fold's rows misses the cache once for each.
-pub type Key = SmallVec<[u8; 32]>;
 
 /// When a key was last known to hold what its row says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +95,7 @@ impl Row {
 
     /// About what it takes in a hash table.
     fn room(&self) -> usize {
-        2 * size_of::<(Key, Self)>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
+        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
     }
 }
 
@@ -167,7 +163,7 @@ impl Values {
     /// Goes on from an earlier block, after an operator has given up the later ones.
     pub fn rewind(&mut self, end: u64) -> Result<()> {
         self.head.folded = end;
-        self.edit(Vec::<(Key, ())>::new(), |_, ()| None)
+        self.edit([], |_, _: ()| None)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -218,8 +214,13 @@ impl Values {
     }
 
     /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
-    pub fn unfolded(&self, feed: &impl Blocks, most: usize) -> Result<(HashMap<Key, Row>, u64)> {
-        let (mut rows, mut bytes, mut next) = (HashMap::<Key, Row>::default(), 0, self.head.folded);
+    pub fn unfolded(
+        &self,
+        feed: &impl Blocks,
+        most: usize,
+    ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
+        let (mut rows, mut bytes, mut next) =
+            (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
         let blocks = feed.head()?.blocks;
         while next < blocks.end && bytes < most {
             let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
@@ -238,7 +239,7 @@ impl Values {
                             let value = group.left.map(|held| Value::over(None, held));
                             let row = Row { stamp, time: page.time, value };
                             bytes += group.key.len() + row.room();
-                            rows.insert(Key::from_slice(group.key), row);
+                            rows.insert(group.key.into(), row);
                         }
                     }
                 }
@@ -293,13 +294,13 @@ impl Values {
     }
 
     /// Replaces or removes the rows of some keys, and stores the head, in one step.
-    pub fn edit<K: AsRef<[u8]>, T>(
+    pub fn edit<T>(
         &mut self,
-        keys: impl IntoIterator<Item = (K, T)>,
+        keys: impl IntoIterator<Item = (Vec<u8>, T)>,
         change: impl Fn(Option<Row>, T) -> Option<Row>,
     ) -> Result<()> {
         let mut keys = Vec::from_iter(keys);
-        keys.sort_unstable_by(|a, b| a.0.as_ref().cmp(b.0.as_ref()));
+        keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let edit = || -> Result<()> {
             let step = self.database.unchecked_transaction()?;
             let mut seek = self.database.prepare_cached(SEEK)?;
@@ -307,13 +308,12 @@ impl Values {
             let mut replace = self.database.prepare_cached("REPLACE INTO rows VALUES (?, ?)")?;
             let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
             for (key, given) in keys {
-                let key = key.as_ref();
-                let old = vacant.find(key, &mut seek)?;
-                let row: Option<Row> = old.as_ref().map(|old| unseal(key, old)).transpose()?;
-                let new = change(row, given).map(|it| seal(key, &it));
+                let old = vacant.find(&key, &mut seek)?;
+                let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
+                let new = change(row, given).map(|it| seal(&key, &it));
                 let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
                 self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
-                new.map_or_else(|| delete.execute([key]), |new| replace.execute([key, &new]))?;
+                new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;
             }
             write_head(&step, &self.head)?;
             Ok(step.commit()?)
