@@ -9,6 +9,7 @@ mod command;
 mod config;
 mod control;
 mod feed;
+mod grantor;
 mod io;
 mod judge;
 mod leader;
@@ -28,6 +29,7 @@ mod view;
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
+pub use grantor::Grantor;
 pub use io::{
     Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };

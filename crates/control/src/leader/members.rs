@@ -94,7 +94,7 @@ pub(super) fn next_link<'a>(view: View, mut queued: impl Iterator<Item = &'a Ste
 pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
     let evicting = view.map.members.iter().filter(|(_, row)| row.state == MemberState::Evicting);
     evicting
-        .filter(move |(id, _)| view.leases.run_out(**id, view.map, view.now))
+        .filter(move |(id, _)| view.leases.run_out(**id, view.now))
         .map(|(id, _)| Step::Evicted(*id))
 }
 
@@ -150,7 +150,7 @@ impl MemberWatch {
         let overdue = |id, limit| {
             let is_writing = view.group.reach(id).is_some_and(|reach| !reach.writing_to.is_empty());
             let first = view.ages.barriers.iter().find(|aged| aged.value > view.leases.settled(id));
-            let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
+            let limit = if is_writing { BACKLOGGED_AFTER } else { limit + view.leases.grace(id) };
             first.is_some_and(|aged| view.awake - aged.since > limit)
         };
         let late = members(view).filter(|id| overdue(*id, WEDGED_AFTER));

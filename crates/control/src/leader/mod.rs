@@ -36,7 +36,7 @@ use ledgers::LedgerWatch;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
-pub(crate) use reports::Reports;
+pub(crate) use reports::{Heard, Reports};
 pub(crate) use servers::ServerWatch;
 use tables::Spreader;
 
