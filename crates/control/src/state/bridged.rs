@@ -29,6 +29,7 @@ fn modernise(state: &mut Value) {
     remove(state, "turned_owned");
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
+    remove(state, "map.feed.restores.runs.*.overrules");
     insert(state, "map.globals.cluster_version", &ClusterVersion::FIRST);
     for tables in ["tables", "draft"] {
         remove(state, &format!("map.shards.*.{tables}.is_accepted"));
