@@ -31,6 +31,7 @@ impl World {
             servers: (0..setup.servers).map(|s| Host::Server(s).to_string()).collect(),
             nodes: awaited as u32,
             policy: setup.policy,
+            ..Config::default()
         };
         let random = [self.dice.any(), self.dice.any()];
         let seed = Seed { id: c as u64, voters: COORDINATORS as u8, random };
@@ -60,7 +61,7 @@ impl World {
                 control.received(link, postcard::from_bytes(&body).expect("a node's message"), now);
             }
             Packet::Closed => control.ended(link, now),
-            Packet::Welcome(_) | Packet::Datagram(_) => {
+            Packet::Welcome(_) | Packet::Progress | Packet::Datagram(_) => {
                 unreachable!("a coordinator got {packet:?}")
             }
         }

@@ -23,12 +23,15 @@
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
 mod agenda;
+mod budget;
 pub mod coordinators;
+pub mod credit;
 mod datagram_path;
 mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;
+pub mod liveness;
 pub mod missed_time;
 pub mod peers;
 pub mod pool;
