@@ -57,3 +57,15 @@ JSON would not do, because several maps have tuples for keys, so it is CBOR. The
 ## The tests
 
 The bridge never changes, so the tests of damaged tables and of each release's replay stay in its commit, and no longer run on every change. What runs is each release's data the whole way.
+That is 24 tests, which take 263 s on 8 cores. They include kills amid the conversion and amid the freeze, each way back, a folder that missed the bridge, and a server that is lost while the map is frozen.
+
+- **The bridge waited a minute for a node that had been drained.** It used the roll call of `status --check`, which waits for such a node to start again. It now leaves those out.
+- **Three tests of the state had only ever run by the rules of 0.1.0**, since their cluster had no pool format. One asserted a reserve that 0.3.0 had dropped.
+
+## Groundwork for releases that serve together
+
+- The map has one cluster version, in place of the rules and the pool's format.
+- A hello gives a range of versions. The newest is sent only if it differs from the oldest, so the hello of a memory server's link keeps its bytes.
+- Each process says its release. A memory server writes it to its region, where an earlier one leaves zero.
+- The state has a checksum that is chained over each delta. A checksum of the whole state would take an encoding of all of it at agreed entries, on Raft's thread. The chain costs one encoding of each delta, and shows a difference outside the map only once that reaches the map.
+  A coordinator that differs from a majority exits, since it would give nodes a wrong map.

@@ -62,6 +62,8 @@ pub struct Setup {
     /// Whether a few batches have many keys.
     pub wide_batches: bool,
     pub drift: bool,
+    /// How many of the memory servers show no clock, as those of release 0.2.0.
+    pub old_servers: usize,
     /// Whether a memory server may be lost while the last loss is not repaired.
     pub reckless: bool,
     /// Makes the last node a ledger's too, for the keys with this prefix.

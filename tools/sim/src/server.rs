@@ -77,6 +77,7 @@ impl World {
 
     pub(crate) fn server_receives(&mut self, s: usize, socket: SocketId, packet: Packet) {
         let (now, clock) = (self.now(), self.clock(Host::Server(s)));
+        let is_old = s < self.setup.old_servers;
         let Some(server) = &mut self.servers[s] else { return };
         match packet {
             Packet::Hello(remote) => {
@@ -96,7 +97,7 @@ impl World {
             }
             Packet::Frame(body) => {
                 server.links.get_mut(&socket).expect("frames follow a handshake").1 = now;
-                server.region.set_clock(clock.moment.0);
+                server.region.set_clock(if is_old { 0 } else { clock.moment.0 });
                 let mut reply = Vec::new();
                 if let Err(refusal) = server.region.execute(&body, &mut reply) {
                     self.fail(Check::Invariant, format!("server{s} refused a frame: {refusal}"));

@@ -227,6 +227,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         datagrams: dice.percent(80).then(|| datagrams(dice)),
         wide_batches: dice.percent(50),
         drift: dice.percent(60),
+        old_servers: 0,
         reckless: theme == Theme::Reckless,
         ledger: None,
     };

@@ -196,10 +196,12 @@ impl MissedTime {
         self.leads.keys().any(|witness| matches!(witness, Witness::Server(_)))
     }
 
-    /// Whether a reply from this server would show a freeze.
+    /// Whether a reply from this server would show a freeze. Up to release 0.2.0 a server shows no clock.
     #[inline]
     pub fn is_shown_by(&self, server: ServerId, now: Moment) -> bool {
-        self.counts(Witness::Server(server), now) || !upheld(Rule::MissedTime)
+        self.counts(Witness::Server(server), now)
+            || !upheld(Rule::MissedTime)
+            || !upheld(Rule::ShownClock)
     }
 
     /// Takes in a clock that was read between two of our moments.
@@ -209,7 +211,9 @@ impl MissedTime {
         clock: Moment,
         [asked, now]: [Moment; 2],
     ) -> Option<Stop> {
-        if !upheld(Rule::MissedTime) {
+        if clock == Moment::default() || !upheld(Rule::MissedTime) {
+            // It is of no use to wait for this server's clock.
+            self.note_shown_by_pool(witness, asked);
             return None;
         }
         self.began.get_or_insert(now);

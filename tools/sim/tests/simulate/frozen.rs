@@ -105,13 +105,24 @@ pub fn frozen_before_own_writes(seed: u64) -> Plan {
     plan
 }
 
-/// The coordinators restart during the freeze, and the servers answer late.
+/// Some or all of the memory servers show no clock.
+pub fn frozen_among_old_servers(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(seed / 2);
+    plan.setup.old_servers = plan.setup.servers - seed as usize % 2;
+    plan
+}
+
+#[test]
+fn servers_without_a_clock_hide_no_freeze() {
+    assert_reaches(&["UNKNOWN"], 48, frozen_among_old_servers);
+}
+
+/// The coordinators restart during the freeze, and the servers show no clock or answer late.
 pub fn frozen_while_coordinators_restart(seed: u64) -> Plan {
     let mut plan = frozen_past_limits(seed);
+    plan.setup.old_servers = plan.setup.servers;
     let pauses = plan.scenes[0].acts.iter_mut().filter(|act| matches!(act.2, Fault::Pause(_)));
     pauses.for_each(|act| act.2 = crash(HURRIED - 250));
-    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::In, span: (HURRIED + 100) * MILLI };
-    plan.scenes[0].acts.push((0, Who::Subject, hold));
     plan
 }
 
@@ -289,6 +300,7 @@ fn the_scripted_freezes_pass_with_every_rule() {
         frozen_giver,
         frozen_past_limits,
         frozen_before_own_writes,
+        frozen_among_old_servers,
         frozen_while_coordinators_restart,
         frozen_with_coordinators,
         frozen_with_all_witnesses_and_no_client,

@@ -11,11 +11,11 @@ use crate::floors::{
     steward_alone_with_a_circle, table_lost_in_a_replay,
 };
 use crate::frozen::{
-    frozen_before_own_writes, frozen_direct_reader, frozen_giver, frozen_in_a_move, frozen_owner,
-    frozen_past_expiry, frozen_past_limits, frozen_reader_of_expired_keys,
-    frozen_while_coordinators_restart, frozen_with_all_witnesses_and_no_client,
-    frozen_with_coordinators, guest_frozen_with_the_pool, lost_invalidation,
-    steward_frozen_with_the_pool,
+    frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
+    frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
+    frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
+    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, guest_frozen_with_the_pool,
+    lost_invalidation, steward_frozen_with_the_pool,
 };
 use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, moved_with_many_ids,
@@ -42,8 +42,6 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
         Rule::ForwardOnly | Rule::WholeCircle => Some(Rule::ReuseAfterSweep),
         // A key whose ids were lost is put anew only after `accept-loss`, and here a second slot stands in for that.
         Rule::RefuseLostIds => Some(Rule::OneSlotForCopies),
-        // A write under way makes a request wait for the pool's clocks too.
-        Rule::OldWitness => Some(Rule::TimeFromPool),
         // A node that has just woken has not heard from the pool either, and mostly stays for that.
         Rule::RejoinToBequeath => Some(Rule::StayThroughCut),
         _ => None,
@@ -310,6 +308,7 @@ rules! {
     missed_time: MissedTime, frozen_past_limits;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     time_from_pool: TimeFromPool, frozen_with_coordinators;
+    shown_clock: ShownClock, frozen_among_old_servers;
     old_witness: OldWitness, frozen_while_coordinators_restart;
     earliest_field: EarliestField, |seed| plan(seed).with_campaigns();
     id_has_one_use: IdHasOneUse, busy_counters;

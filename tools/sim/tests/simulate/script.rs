@@ -40,6 +40,7 @@ pub fn plan(seed: u64) -> Plan {
         datagrams: None,
         wide_batches: false,
         drift: false,
+        old_servers: 0,
         reckless: false,
         ledger: None,
     };
