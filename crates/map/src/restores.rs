@@ -39,8 +39,6 @@ pub struct Run {
     /// The identity of the ledger's folder.
     pub folder: u64,
     pub guard: Guard,
-    /// Only release 0.5.0 sets it, for a run that takes back what another folder has restored.
-    pub overrules: bool,
     pub has_ended: bool,
     /// When it ended, if the keys to which it gave no ids may have had some.
     pub lacked_ids: Option<Uptime>,
@@ -66,6 +64,11 @@ impl Restores {
     #[inline]
     pub fn guards_any(&self) -> bool {
         !self.awaited.is_empty() || self.runs.iter().any(|run| !run.has_ended)
+    }
+
+    /// The prefixes that wait only because they were named at the cluster's creation. No folder has brought values yet.
+    pub fn expected(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.awaited.keys().filter(|prefix| !self.kept.iter().any(|it| overlap(it, prefix)))
     }
 
     /// The prefixes of which some keys may have a guard.
@@ -126,5 +129,10 @@ impl Restores {
 
 /// Whether a key with the prefix may be among these.
 fn meets(keys: &Selection, prefix: &[u8]) -> bool {
-    keys.prefixes.iter().any(|own| own.starts_with(prefix) || prefix.starts_with(own))
+    keys.prefixes.iter().any(|own| overlap(own, prefix))
+}
+
+/// Whether some key has both prefixes.
+pub fn overlap(first: &[u8], second: &[u8]) -> bool {
+    first.starts_with(second) || second.starts_with(first)
 }

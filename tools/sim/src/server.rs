@@ -41,6 +41,7 @@ impl Server {
                 resolved: None,
                 leaving: false,
                 question: None,
+                release: hotshard_wire::Release::THIS,
                 rack,
             },
             false => Probed::Foreign,

@@ -151,7 +151,7 @@ impl Cleaner {
         } else if informed {
             selection.pick_for_space(&all, lack.min(self.meter.gain), budget, dense);
         }
-        let (for_puts, moved_for_puts) = (selection.gain, selection.live);
+        let (for_puts, moved_for_puts) = (selection.prompt_gain.max(0.0), selection.live);
         let urgent = Clearer::urgent_floor(supply, view).filter(|_| self.clearer.waits);
         let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
         let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);

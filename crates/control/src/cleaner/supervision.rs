@@ -101,7 +101,9 @@ impl Supervisor {
             let share =
                 if mover_owes { 1.0 } else { victim.debtors().len() as f64 / stewards as f64 };
             let live = f64::from(victim.live_bytes) / block;
-            backlog.frees += view.map.segment(id).map_or(0.0, |row| {
+            // One that a ledger has yet to read is only retained.
+            let row = view.map.segment(id).filter(|_| view.state.topic_of(id).is_none());
+            backlog.frees += row.map_or(0.0, |row| {
                 row.replicas.iter().filter(|it| view.map.servers[&it.server].is_usable()).count()
                     as f64
                     / 2.0

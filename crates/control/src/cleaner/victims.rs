@@ -35,12 +35,19 @@ pub(super) struct Candidate {
     /// What its extents add to the supply. That is one, unless it is short of a replica or in a site, or
     /// the servers are unevenly full.
     frees: f64,
+    /// A ledger has yet to read it, so emptying it only has it retained.
+    is_held: bool,
     mover: Option<Incarnation>,
 }
 
 impl Candidate {
     pub fn gain(&self) -> f64 {
         self.frees - self.live
+    }
+
+    /// The same, but for room that comes only once a ledger has read it.
+    fn prompt_gain(&self) -> f64 {
+        if self.is_held { -self.live } else { self.gain() }
     }
 
     pub fn is_dead(&self) -> bool {
@@ -102,6 +109,7 @@ pub(super) fn candidates(
                 in_site: row.replicas.iter().any(in_site),
                 live,
                 frees,
+                is_held: state.topic_of(id).is_some(),
                 mover: findings.and_then(|findings| findings.mover(id)),
             })
         })
@@ -118,11 +126,12 @@ pub(super) struct Selection<'a> {
     victims: BTreeMap<SegmentId, (MapVersion, f64)>,
     pub live: f64,
     pub gain: f64,
+    pub prompt_gain: f64,
 }
 
 impl<'a> Selection<'a> {
     pub fn beside(backlog: &'a Backlog) -> Self {
-        Self { backlog, victims: BTreeMap::new(), live: 0.0, gain: 0.0 }
+        Self { backlog, victims: BTreeMap::new(), live: 0.0, gain: 0.0, prompt_gain: 0.0 }
     }
 
     /// Keeps each steward's candidates in order, but gives the next turn to the one with the least to move.
@@ -146,6 +155,7 @@ impl<'a> Selection<'a> {
         if fits && !self.is_full() && self.victims.insert(candidate.id, picked).is_none() {
             self.live += candidate.live;
             self.gain += candidate.gain();
+            self.prompt_gain += candidate.prompt_gain();
         }
     }
 
@@ -155,7 +165,7 @@ impl<'a> Selection<'a> {
         let prompt = all.iter().filter(|each| !self.backlog.is_laggard(each.mover));
         let needed = prompt.take_while(|each| {
             let is_needed = gained < wanted;
-            gained += each.gain();
+            gained += each.prompt_gain();
             is_needed
         });
         let worst = needed.last().map_or(0.0, Candidate::cost);
@@ -165,7 +175,7 @@ impl<'a> Selection<'a> {
             if self.victims.len() >= MAX_VICTIMS / 2 {
                 break;
             }
-            if self.gain < wanted || each.live <= NEARLY_DEAD {
+            if self.prompt_gain < wanted || each.live <= NEARLY_DEAD {
                 self.offer(each, budget);
             }
         }
@@ -213,6 +223,7 @@ mod tests {
             in_site: false,
             live,
             frees: 1.0,
+            is_held: false,
             mover: Some(Incarnation(steward)),
         };
         (0..).zip(candidates).map(candidate).collect()

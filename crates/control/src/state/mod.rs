@@ -81,6 +81,8 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
+    /// See [`Self::checksum`].
+    checksum: u64,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -186,6 +188,7 @@ impl State {
             self.map.version = self.next_version();
             Delta { version: self.map.version, changes }
         });
+        delta.iter().for_each(|delta| self.add_to_checksum(delta));
         (delta, moved)
     }
 
@@ -257,6 +260,7 @@ impl State {
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restore(step) => self.restore_step(step),
+            Step::Feed(step) => self.feed_step(step),
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),

@@ -119,15 +119,7 @@ fn begin(checks: &Checks<'_>, outset: &Outset, saved: Saved) -> Result<Option<(u
     {
         checks.expect_live_values()?;
     }
-    let run = Run {
-        id,
-        keys,
-        folder: saved.identity,
-        guard,
-        overrules: false,
-        has_ended: false,
-        lacked_ids: None,
-    };
+    let run = Run { id, keys, folder: saved.identity, guard, has_ended: false, lacked_ids: None };
     take(checks, outset, RestoreStep::Begin(run, restores.clone().into()), id)?;
     if is_stricter {
         check(checks.map(map.version)?.feed.restores.guarded)?;
