@@ -23,7 +23,7 @@ const LEAST_LACK: f64 = 2.0;
 /// The most that is moved for each steward on the findings of one survey.
 const STEWARD_BYTES: f64 = (128 << 20) as f64;
 /// The favoured server gets an extra replica of one in this many new segments. With a replica of every one,
-/// it would take all the appends of the cluster.
+/// it would take all the appends of the cluster. While nobody writes that does no harm, and halves what is moved.
 const FAVOUR_EVERY: u64 = 2;
 
 #[derive(Debug, Default)]
@@ -73,9 +73,6 @@ impl Balance {
         for (id, row) in map.all_segments().filter(|(_, row)| row.born <= findings.name) {
             let live = f64::from(findings.seen(id)) / block;
             let movable = if row.state == SegmentState::Sealed { live } else { 0.0 };
-            // The next records go to the open segments, wherever later ones are put.
-            let live =
-                if matches!(row.state, SegmentState::Open(_)) { live.max(0.5) } else { live };
             sealed += movable;
             for replica in &row.replicas {
                 let (all, own_sealed) = held.entry(replica.server).or_default();
@@ -152,10 +149,11 @@ impl Balance {
         on_one_side(true).chain(on_one_side(false)).filter(take).collect()
     }
 
-    pub fn favour(&mut self, view: View) -> Option<Step> {
+    pub fn favour(&mut self, has_puts: bool, view: View) -> Option<Step> {
+        let every = if has_puts { FAVOUR_EVERY } else { 1 };
         let opened = view.state.tally.segments_opened;
-        let server = self.favoured.filter(|_| opened - self.opened >= FAVOUR_EVERY)?;
-        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / FAVOUR_EVERY;
+        let server = self.favoured.filter(|_| opened - self.opened >= every)?;
+        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / every;
         Some(Step::Favour { server, turns })
     }
 }
