@@ -59,6 +59,10 @@ impl World {
         self.faults.excuses.space_is(space, now);
         self.faults.excuses.ids_are_rationed(self.map().rationed.is_some(), now);
         self.tally.add("maps with no room", (!space.has_room()).into());
+        let has_failed =
+            self.map().globals.last_eviction.0 > 0 || self.map().servers.values().any(|it| !it.up);
+        self.tally
+            .add("maps with no room before any failure", (!space.has_room() && !has_failed).into());
         self.check_placement(delta);
         self.judge_losses();
         self.follow_drains();

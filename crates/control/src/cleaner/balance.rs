@@ -23,7 +23,7 @@ const LEAST_LACK: f64 = 2.0;
 /// The most that is moved for each steward on the findings of one survey.
 const STEWARD_BYTES: f64 = (128 << 20) as f64;
 /// The favoured server gets an extra replica of one in this many new segments. With a replica of every one,
-/// it would take all the appends of the cluster. While nobody writes that does no harm, and halves what is moved.
+/// it would take all the appends of the cluster.
 const FAVOUR_EVERY: u64 = 2;
 
 #[derive(Debug, Default)]
@@ -32,7 +32,7 @@ pub(super) struct Balance {
     reviewed: MapVersion,
     /// The segments that are to be emptied on those findings.
     chosen: Option<BTreeSet<SegmentId>>,
-    /// By how many live segments each server is over its share.
+    /// By how many live segments each server is over its share, or short of enough.
     excess: BTreeMap<ServerId, f64>,
     favoured: Option<ServerId>,
     /// How many segments had ever been opened when it was last favoured.
@@ -84,7 +84,7 @@ impl Balance {
         for &id in map.servers.keys() {
             let share = live * view.state.pool.share(id, map);
             let (has, own_sealed) = held.get(&id).copied().unwrap_or_default();
-            self.excess.insert(id, has - share);
+            self.excess.insert(id, has - has.clamp(UNEVEN.1 * share, share));
             let enough = if self.favoured == Some(id) { UNEVEN.1 } else { UNEVEN.0 };
             if has < enough * share && (share - has).min(sealed - own_sealed) >= LEAST_LACK {
                 lacking.push((has / share, id));
@@ -149,11 +149,10 @@ impl Balance {
         on_one_side(true).chain(on_one_side(false)).filter(take).collect()
     }
 
-    pub fn favour(&mut self, has_puts: bool, view: View) -> Option<Step> {
-        let every = if has_puts { FAVOUR_EVERY } else { 1 };
+    pub fn favour(&mut self, view: View) -> Option<Step> {
         let opened = view.state.tally.segments_opened;
-        let server = self.favoured.filter(|_| opened - self.opened >= every)?;
-        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / every;
+        let server = self.favoured.filter(|_| opened - self.opened >= FAVOUR_EVERY)?;
+        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / FAVOUR_EVERY;
         Some(Step::Favour { server, turns })
     }
 }

@@ -204,7 +204,7 @@ impl Cleaner {
             Some(withdrawal) => steps.push(withdrawal),
             None => self.plan(supply, view, reports, servers, steps),
         }
-        steps.extend(self.balance.favour(view.awake - self.changes.since < AT_REST, view));
+        steps.extend(self.balance.favour(view));
         steps.extend(self.call_off_drain(view));
         steps.extend(view.ages.tenure.lapse(view));
         steps.extend(self.packing(view));

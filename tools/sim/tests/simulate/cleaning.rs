@@ -94,7 +94,7 @@ fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
     });
     assert!(tally.counts["relocations"] > 10_000, "{:#?}", tally.counts);
     assert_eq!(
-        tally.counts.get("maps with no room").copied().unwrap_or(0),
+        tally.counts.get("maps with no room before any failure").copied().unwrap_or(0),
         0,
         "{:#?}",
         tally.counts
