@@ -25,8 +25,12 @@ impl State {
         if !self.formed() {
             return;
         }
-        let (current, Circles { current: old, mut former }) =
-            (draw(&self.map), self.map.circles.clone());
+        let (globals, circles) = (self.map.globals, &self.map.circles);
+        let has_passed = circles.former.values().any(|ended| *ended <= globals.floor);
+        if !(std::mem::take(&mut self.effects.redraws) || has_passed || circles.current.is_empty()) {
+            return;
+        }
+        let (current, Circles { current: old, mut former }) = (draw(&self.map), circles.clone());
         for ended in old.into_iter().filter(|circle| !current.contains(circle)) {
             former.insert(ended, self.barrier());
         }

@@ -132,6 +132,8 @@ struct Effects {
     moved: Vec<ShardId>,
     /// A server has changed since the domains were settled.
     regroups: bool,
+    /// The same, since the circles were drawn.
+    redraws: bool,
     /// A server has come, gone or been labelled.
     redeals: bool,
 }
@@ -370,7 +372,7 @@ impl State {
     fn change(&mut self, change: Change) {
         if let Change::Server(id, row) = &change {
             let rack = |row: Option<&Server>| row.map(|row| row.berth.rack);
-            self.effects.regroups = true;
+            (self.effects.regroups, self.effects.redraws) = (true, true);
             self.effects.redeals |= rack(row.as_ref()) != rack(self.map.servers.get(id));
         }
         self.map.change(change.clone());
