@@ -231,7 +231,7 @@ impl Verdict {
     pub fn succeed(&mut self, last: Self, has_failed: bool) {
         *self =
             Self { times: self.times.max(last.times) + u32::from(has_failed), ..Self::default() };
-        self.to_serve = (self.times > 1).then(|| self.term());
+        self.to_serve = (self.times > 1 || last.is_condemned()).then(|| self.term());
     }
 
     fn term(&self) -> Duration {

@@ -91,11 +91,18 @@ struct Member {
     address: String,
     has_shards: bool,
     has_had_shards: bool,
-    /// It is condemned for the failures of its earlier lives, and not for lateness.
+    /// It is condemned for what its earlier lives did.
     is_on_probation: bool,
     was_emptied: bool,
     /// It is condemned, and others can do its work.
     is_relieved: bool,
+}
+
+/// What is left of a node's earlier lives.
+#[derive(Clone, Copy, Debug, Default)]
+struct Past {
+    verdict: Verdict,
+    was_emptied: bool,
 }
 
 /// When each recent step was taken.
@@ -130,30 +137,34 @@ pub(crate) struct Judge {
     evidence: Evidence,
     servers: BTreeMap<ServerId, Case>,
     members: BTreeMap<Incarnation, Member>,
-    /// By address, which a node keeps through its lives: the verdict on the last that failed with shards.
-    failures: BTreeMap<String, Verdict>,
+    /// By address, which a node keeps through its lives: what its next life inherits.
+    past: BTreeMap<String, Past>,
     budget: Budget,
     reviewed: Awake,
 }
 
 impl Judge {
     /// Follows the map's members. Some faults show only under the work that shards bring, so that each new life looks
-    /// well and each eviction stalls its shards. A node that fails again is therefore put on probation.
+    /// well and each eviction stalls its shards. A node that fails again is therefore put on probation, and so
+    /// is one that was condemned when it went.
     pub fn follow(&mut self, state: &State) {
         for (_, gone) in self.members.extract_if(.., |id, _| !state.may_propose(*id)) {
-            if gone.has_shards || gone.is_on_probation {
-                let verdict = self.failures.entry(gone.address).or_default();
-                verdict.succeed(gone.case.verdict, gone.has_shards);
+            if gone.has_shards || gone.case.verdict.is_condemned() {
+                let past = self.past.entry(gone.address).or_default();
+                past.verdict.succeed(gone.case.verdict, gone.has_shards);
+                past.was_emptied = gone.was_emptied && !gone.has_shards;
             }
         }
         for (id, row) in state.map.members.iter().filter(|(id, _)| state.may_propose(**id)) {
             let member = self.members.entry(*id).or_insert_with(|| {
                 let address = row.applicant.address.clone();
-                let verdict = self.failures.get(&address).copied().unwrap_or_default();
+                let Past { verdict, was_emptied } =
+                    self.past.get(&address).copied().unwrap_or_default();
                 let case = Case { verdict, ..Case::default() };
                 Member {
                     case,
                     address,
+                    was_emptied,
                     is_on_probation: verdict.is_condemned(),
                     ..Member::default()
                 }
@@ -177,7 +188,7 @@ impl Judge {
         }
         self.reviewed = now;
         while self.budget.0.pop_front_if(|at| now - *at >= BUDGET_SPAN).is_some() {}
-        self.failures.retain(|_, verdict| {
+        self.past.retain(|_, Past { verdict, .. }| {
             verdict.note(Finding::Prompt, span);
             verdict.backoff() > 1
         });

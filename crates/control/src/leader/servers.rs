@@ -76,6 +76,11 @@ impl ServerWatch {
             let began = if first_look { Awake::default() } else { view.awake };
             let new = Spell { since, began, contrary: Streak::default() };
             let spell = self.spells.entry(server).or_insert(new);
+            // The rest takes passes over the members.
+            if row.up && wanted(server) {
+                spell.contrary = Streak::default();
+                continue;
+            }
             let missing = view.group.missing(server);
             let (contrary, wait) = if !row.up {
                 // Whoever still misses it would hold up writes, so it waits for them if it can.

@@ -27,7 +27,8 @@ impl State {
         }
         let (globals, circles) = (self.map.globals, &self.map.circles);
         let has_passed = circles.former.values().any(|ended| *ended <= globals.floor);
-        if !(std::mem::take(&mut self.effects.redraws) || has_passed || circles.current.is_empty()) {
+        if !(std::mem::take(&mut self.effects.redraws) || has_passed || circles.current.is_empty())
+        {
             return;
         }
         let (current, Circles { current: old, mut former }) = (draw(&self.map), circles.clone());

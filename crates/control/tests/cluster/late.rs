@@ -115,3 +115,17 @@ fn the_burst_after_a_failure_is_not_taken_for_a_hot_set() {
     assert_eq!(cluster.status().moves, 0);
     cluster.within(ms(1500), |c| c.status().moves > 0);
 }
+
+#[test]
+fn a_late_node_that_rejoins_gets_no_shard_back() {
+    let mut cluster = cluster();
+    cluster.nodes[0].delay = ms(120);
+    cluster.within(ms(1000), |c| shards_of(c, 0) == 0);
+    let moves = cluster.status().moves;
+    cluster.nodes[0].running = false;
+    cluster.within(ms(1500), |c| c.status().evictions == 1);
+    // Its links are only slow under the load that shards bring.
+    (cluster.nodes[0].running, cluster.nodes[0].delay) = (true, Duration::ZERO);
+    cluster.run(ms(20_000));
+    assert_eq!((cluster.status().nodes, cluster.status().moves), (6, moves));
+}

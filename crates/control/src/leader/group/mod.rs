@@ -126,8 +126,8 @@ impl Entry {
         self.reach.as_ref().is_some_and(|(_, reach)| reach.is_guest)
     }
 
-    fn misses(&self, server: ServerId) -> bool {
-        self.reach.as_ref().is_some_and(|(_, reach)| reach.silent_servers.contains(&server))
+    fn missed(&self) -> &[ServerId] {
+        self.reach.as_ref().map_or(&[], |(_, reach)| &reach.silent_servers)
     }
 
     /// The longest that it has recently been too busy, or too paused, to attend to its links.
@@ -328,16 +328,18 @@ impl Group {
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
         ids.retain(|id| !out.contains_key(id) && self.entries[id].is_steward);
         out.extend(guests.into_iter().filter_map(|id| Some((id, self.guest_lacks(id, &ids)?))));
+        let used: Option<Servers> = (self.unused.as_ref()).map(|unused| {
+            state.map.servers.keys().filter(|id| !unused.contains(id)).copied().collect()
+        });
         for (id, entry) in &mut self.entries {
             entry.grace = leases.grace(*id);
             // One that wakes from a pause is not heard everywhere in the same instant.
             let before = entry.out.filter(|(_, reason)| *reason != Reason::Silent);
             let since = before.map_or(now, |(since, _)| since);
             entry.out = out.get(id).map(|reason| (since, *reason));
-            entry.is_cut_from_pool = self.unused.as_ref().is_some_and(|unused| {
-                let used = state.map.servers.keys().filter(|id| !unused.contains(id));
-                let missed = used.clone().filter(|id| entry.misses(**id)).count();
-                missed >= 2 && used.count() < missed + 2
+            entry.is_cut_from_pool = used.as_ref().is_some_and(|used| {
+                let missed = entry.missed().iter().filter(|id| used.contains(id)).count();
+                missed >= 2 && used.len() < missed + 2
             });
         }
         self.confirm(now);
