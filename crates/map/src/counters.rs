@@ -95,6 +95,18 @@ counters! {
     grants,
     /// Invalidation entries sent to sharers
     invalidations,
+    /// Rounds in which this node sent the requests that had gathered
+    rounds,
+    /// Batches of lookups that the reader began and ended
+    batches,
+    /// Rounds that those batches were under way for, summed over them
+    batch_rounds,
+    /// Batches that were under way for more than two rounds
+    long_batches,
+    /// Batches that needed another round trip for a watermark
+    watermark_waits,
+    /// Bytes of frames received
+    received_bytes,
     /// Frames sent to peers
     peer_frames,
     /// Frames sent to peers as datagrams

@@ -7,6 +7,7 @@ mod client;
 mod config;
 mod counters;
 mod leaving;
+mod load;
 mod network;
 mod readiness;
 mod region;

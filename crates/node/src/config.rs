@@ -82,7 +82,7 @@ pub struct Tuning {
 
 impl Tuning {
     /// The longest [`gather`](Self::gather).
-    pub const MOST_GATHER: Duration = crate::channel::scheduler::LONGEST_PERIOD;
+    pub const MOST_GATHER: Duration = crate::channel::period::LONGEST_PERIOD;
 
     #[inline]
     pub(crate) fn keeps_copies(&self) -> bool {

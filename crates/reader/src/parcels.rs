@@ -288,6 +288,13 @@ impl Parcels {
         self.sent.values().any(|sent| !sent.parcel.wants.is_empty())
     }
 
+    /// Owners do not count, since they answer only when they next look at their sockets.
+    pub fn awaited_since(&self) -> Moment {
+        let of_servers = self.sent.values().filter(|sent| matches!(sent.to, Source::Server(_)));
+        let awaited = of_servers.filter(|sent| !sent.parcel.wants.is_empty());
+        awaited.map(|sent| sent.at).min().unwrap_or(Moment::NEVER)
+    }
+
     /// The owners that owe a reply, each with when it was asked and whether any key still waits for it.
     pub fn owed_by_owners(&self) -> impl Iterator<Item = (Incarnation, Moment, bool)> {
         self.sent.values().filter_map(|sent| match sent.to {

@@ -41,8 +41,6 @@ pub struct Pace {
     /// How long an answer may take and still be prompt.
     pub allowed: Duration,
     pub are_servers_late: bool,
-    /// The round itself begins late, so this host is short of CPU.
-    pub is_late: bool,
     /// The host has had to leave other work undone.
     pub is_behind: bool,
 }

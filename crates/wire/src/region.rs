@@ -1,6 +1,6 @@
 //! The layout of the start of a memory server's region, which is all zeros when the server starts.
 //!
-//! The server itself knows the header, its clock, and the words by which it talks to its coordinators.
+//! The server itself knows the header, its clock, its load, and the words by which it talks to its coordinators.
 
 /// The read-only header: one little-endian `u64` for each connection that the server can hold,
 /// with the incarnation of the node that has it open, or zero.
@@ -51,6 +51,10 @@ pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
 pub const RACK: u64 = ANSWER + ANSWER_BYTES as u64;
 pub const RACK_BYTES: usize = 64;
 
+/// The share of its time for which the server has lately had work, in parts of [`FULL_LOAD`]. Up to 0.5.0 it stays zero.
+pub const LOAD: u64 = RACK + RACK_BYTES as u64;
+pub const FULL_LOAD: u64 = 1000;
+
 /// The oldest version of the map that may be read by. Nodes raise it, by compare-and-swap.
 pub const FLOOR: u64 = CLOCK + 8 + 512;
 
@@ -72,4 +76,4 @@ pub const fn watermark(seat: u16) -> u64 {
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(RACK + RACK_BYTES as u64 <= bypass(0) && FLOOR + 8 <= FIRST_EXTENT);
+const _: () = assert!(LOAD + 8 <= bypass(0) && FLOOR + 8 <= FIRST_EXTENT);

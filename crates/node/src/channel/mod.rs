@@ -31,6 +31,7 @@ mod heartbeat;
 pub mod io;
 pub mod missed_time;
 pub mod peers;
+pub mod period;
 pub mod pool;
 pub mod read_leases;
 pub mod scheduler;

@@ -19,13 +19,14 @@ pub struct Asker {
 }
 
 impl Asker {
+    /// It leaves with this turn, together with the rest of its cycle's.
     pub fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
         let bytes = large_bytes(&result);
         let message = match result {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        ctx.peers.send_patiently(self.peer, &message);
+        ctx.peers.send(self.peer, &message);
         if bytes > 0 {
             ctx.large_replies.sent(&mut ctx.peers, self.peer, bytes);
         }

@@ -103,6 +103,11 @@ impl Proofs {
         self.wanted = (self.planned <= now).then(|| self.wanted.unwrap_or(now));
     }
 
+    /// Whether the time for a proof has come.
+    pub fn is_wanted(&self) -> bool {
+        self.wanted.is_some()
+    }
+
     /// The number of the next request that is held.
     pub fn next_number(&self) -> u64 {
         self.first + self.held.len() as u64

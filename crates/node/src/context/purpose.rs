@@ -23,6 +23,8 @@ pub enum Purpose {
     Proof(u64),
     /// The server's clock, asked for at this time.
     Clock(Moment),
+    /// The server's load.
+    Load,
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
     /// A part of one replica of a log, or other bytes that their reader polls for.

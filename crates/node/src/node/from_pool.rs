@@ -8,6 +8,7 @@ use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use super::Node;
+use super::gauge::Gauge;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::word_at;
 use crate::context::purpose::{Purpose, Reader};
@@ -99,6 +100,7 @@ impl Node {
                     self.clock_heard(Witness::Server(server), Moment(word_at(word)), asked);
                 }
             }
+            Purpose::Load => result.into_iter().for_each(|word| Gauge::heard(ctx, word)),
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Write(id, slot)) => {
                 let record = record(at);

@@ -177,12 +177,9 @@ impl Steward {
         self.writes.inbox.proof_due(ctx)
     }
 
-    /// Whether a cycle has begun whose replies are yet to come.
-    pub fn is_in_cycle(&self, ctx: &Context) -> bool {
-        let inbox = &self.writes.inbox;
-        !inbox.is_empty() && self.proof_due(ctx) <= ctx.now
-            || inbox.closes_by.is_some()
-            || self.log.owes_replies()
+    /// Whether changes are on their way into the tables.
+    pub fn awaits_swaps(&self) -> bool {
+        self.log.awaits_swaps()
     }
 
     /// When it needs a poll for the sake of writes that have theirs.

@@ -108,15 +108,6 @@ fn owners_are_asked_only_while_the_servers_are_late_in_most_rounds() {
 }
 
 #[test]
-fn owners_are_asked_although_the_wait_for_full_servers_makes_rounds_late() {
-    let mut pool = pool(START);
-    pool.location = Some(Location::At(pool.slot_at(Pool::places("a")[0])));
-    (pool.pace.are_servers_late, pool.pace.is_late) = (true, true);
-    (0..100).for_each(|_| _ = calmly(&mut pool, &["a"; 100]));
-    assert!(pool.fingerprints > 0);
-}
-
-#[test]
 fn a_copy_that_a_table_confirms_counts_towards_its_shards_heat() {
     let mut pool = pool(START);
     (0..31).for_each(|_| _ = calmly(&mut pool, &["a"; 100]));

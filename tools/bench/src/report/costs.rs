@@ -72,6 +72,15 @@ pub struct Nodes {
     pub pool_verbs_per_lookup: Option<f64>,
     pub pool_frames_per_lookup: Option<f64>,
     pub peer_frames_per_lookup: Option<f64>,
+    /// All that comes into a node counts, the updates that it stewards too.
+    pub bytes_per_lookup: Option<f64>,
+    /// The mean time between a node's rounds, and the frames that a memory server gets in that time.
+    pub period_ms: Option<f64>,
+    pub server_frames_per_period: Option<f64>,
+    pub rounds_per_batch: Option<f64>,
+    /// Of the batches: those that took over two rounds, and those that waited for a watermark.
+    pub long_batch_share: Option<f64>,
+    pub watermark_wait_share: Option<f64>,
     pub coherence_frames_per_update: Option<f64>,
     pub invalidations_per_update: Option<f64>,
     pub local_share: Option<f64>,
@@ -104,7 +113,17 @@ impl Nodes {
         }
         let (sum, busy) = (timeline::total(&counted), timeline::busy(&counted));
         let per_lookup = |count| share(count, all.lookups_answered);
+        let sending = counted.iter().filter(|(counters, _)| counters.batches > 0);
+        let [senders, rounds, micros] = sending
+            .fold([0; 3], |[a, b, c], (counters, micros)| [a + 1, b + counters.rounds, c + micros]);
+        let servers = raw.status.as_ref().map_or(0, |[_, after]| after.server_list.len() as u64);
         Some(Self {
+            bytes_per_lookup: per_lookup(sum.received_bytes),
+            period_ms: share(micros, rounds * 1000),
+            server_frames_per_period: share(sum.pool_frames * senders, rounds * servers),
+            rounds_per_batch: share(sum.batch_rounds, sum.batches),
+            long_batch_share: share(sum.long_batches, sum.batches),
+            watermark_wait_share: share(sum.watermark_waits, sum.batches),
             busiest_over_mean: busiest_over_mean(&busy),
             busy,
             pool_verbs_per_lookup: per_lookup(sum.pool_verbs),

@@ -168,7 +168,25 @@ impl Run {
                 nodes.busiest_over_mean,
             ]
             .map(figure);
-            writeln!(f, "a lookup   {verbs} pool verbs, {pool} pool frames, {peer} peer frames")?;
+            let [period, gets, rounds, long, unsettled] = [
+                nodes.period_ms,
+                nodes.server_frames_per_period,
+                nodes.rounds_per_batch,
+                nodes.long_batch_share,
+                nodes.watermark_wait_share,
+            ]
+            .map(figure);
+            writeln!(
+                f,
+                "a lookup   {verbs} pool verbs, {pool} pool frames, {peer} peer frames, {:.0} bytes \
+                 into its node",
+                nodes.bytes_per_lookup.unwrap_or_default()
+            )?;
+            writeln!(f, "a period   {period} ms, with {gets} frames for each memory server")?;
+            writeln!(
+                f,
+                "a batch    {rounds} rounds; {long} over two, {unsettled} for a watermark"
+            )?;
             writeln!(f, "answered   {local} by copies ({hot} of hot features), {direct} directly")?;
             writeln!(f, "an update  {frames} coherence frames, {entries} invalidations")?;
             writeln!(

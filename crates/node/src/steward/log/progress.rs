@@ -85,9 +85,9 @@ impl Log {
         }
     }
 
-    pub fn owes_replies(&self) -> bool {
+    pub fn awaits_swaps(&self) -> bool {
         let skip = self.published.0.saturating_sub(self.finished.0) as usize;
-        self.closed.range(skip..).any(|it| it.unpublished > 0 && !it.changes.replies.is_empty())
+        self.closed.get(skip).is_some_and(|first| first.awaited_swaps > 0)
     }
 
     pub(super) fn owes_missed(&mut self, number: BatchNumber) {

@@ -1,0 +1,36 @@
+//! Reads the memory servers' [loads](region::LOAD) in turn, for the [period](crate::channel::period) to follow.
+
+use hotshard_format::ids::ServerId;
+use hotshard_wire::region;
+use hotshard_wire::verb::Verb;
+
+use crate::channel::period::READ_LOAD;
+use crate::channel::pool::word_at;
+use crate::context::Context;
+use crate::context::purpose::Purpose;
+use crate::pace::Every;
+
+#[derive(Default)]
+pub struct Gauge {
+    every: Every,
+    last: ServerId,
+}
+
+impl Gauge {
+    /// Runs just before the pool's frames leave, and takes no frame of its own.
+    pub fn read(&mut self, ctx: &mut Context) {
+        if !self.every.due(ctx.now, READ_LOAD) {
+            return;
+        }
+        let leaving = ctx.map.servers.keys().copied().filter(|id| ctx.pool.has_frame(*id));
+        if let Some(next) = leaving.min_by_key(|id| (*id <= self.last, *id)) {
+            self.last = next;
+            let read = Verb::Read { offset: region::LOAD, length: size_of::<u64>() as u32 };
+            let _ = ctx.pool.send(next, &[read], Purpose::Load);
+        }
+    }
+
+    pub fn heard(ctx: &mut Context, word: &[u8]) {
+        ctx.scheduler.period.note_load(word_at(word) as f32 / region::FULL_LOAD as f32);
+    }
+}
