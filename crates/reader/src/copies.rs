@@ -5,6 +5,7 @@
 //! holds until that owner says otherwise.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
@@ -48,6 +49,8 @@ pub(crate) struct Copy {
     key_length: u16,
     kind: Option<Kind>,
     is_idle: bool,
+    /// A large value is here and not in `bytes`, so that answers can share it.
+    large: Option<Arc<Vec<u8>>>,
     pub grant: Option<Grant>,
     /// Until when it is restless, and its address when that was set.
     restless: (Moment, Address),
@@ -182,15 +185,23 @@ impl Copies {
 
     /// Puts a record into its key's copy, if it has one, or drops the copy if that does not fit.
     #[inline(always)]
-    pub(crate) fn keep(&mut self, of: Key, at: Address, record: Record<'_>) {
+    pub(crate) fn keep(
+        &mut self,
+        of: Key,
+        at: Address,
+        record: Record<'_>,
+        large: Option<&Arc<Vec<u8>>>,
+    ) {
         let (taken, budget, key) = (self.taken, self.budget, record.key);
         let (Some(way), Some(copy)) = (of.way(), self.of(of)) else { return };
         let Content { kind, value, expires } = record.content();
-        let taken = taken - copy.bytes.len() as u64 + (key.len() + value.len()) as u64;
+        let taken = taken - copy.size() + (size_of::<Copy>() + key.len() + value.len()) as u64;
         if taken > budget {
             self.vacate(self.marked(of.of).0, way);
             return self.evict();
         }
+        let value = if large.is_some() { &[] } else { value };
+        copy.large = large.cloned();
         if copy.bytes.len() == key.len() + value.len() {
             copy.bytes[..key.len()].copy_from_slice(key);
             copy.bytes[key.len()..].copy_from_slice(value);
@@ -274,6 +285,7 @@ impl Copy {
             key_length,
             kind,
             is_idle,
+            large: None,
             grant,
             restless,
         }
@@ -321,8 +333,14 @@ impl Copy {
     pub fn record(&self, at: Address) -> Option<Record<'_>> {
         let kind = self.kind.filter(|_| self.at == at)?;
         let (key, value) = self.bytes.split_at(self.key_length.into());
+        let large = value.is_empty().then(|| self.large_value()).flatten();
+        let value = large.map_or(value, |large| large);
         let expires = (self.expires.0 != 0).then_some(self.expires);
         Some(Record::new(key, Content { kind, value, expires }))
+    }
+
+    pub fn large_value(&self) -> Option<&Arc<Vec<u8>>> {
+        self.large.as_ref()
     }
 
     /// The owner that has granted the record which it has.
@@ -337,7 +355,7 @@ impl Copy {
     }
 
     fn size(&self) -> u64 {
-        (size_of::<Self>() + self.bytes.len()) as u64
+        (size_of::<Self>() + self.bytes.len() + self.large_value().map_or(0, |it| it.len())) as u64
     }
 }
 
@@ -362,7 +380,7 @@ mod tests {
                 match action {
                     0 => copies.evict(),
                     1 => _ = copies.seek(of),
-                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }),
+                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }, (action == 3).then(|| Arc::new(value.clone())).as_ref()),
                 }
                 for earlier in 0..=step {
                     if let Some(record) = copies.get(of).and_then(|copy| copy.record(at(earlier))) {

@@ -96,7 +96,7 @@ struct Rare {
     copied: Vec<u16>,
     /// By key, if its caller wants them.
     versions: Vec<Version>,
-    /// Shared with the clone that a caller keeps of a batch in flight.
+    /// Shared with copies, with other batches, and with the clone that a caller keeps of a batch in flight.
     large: Vec<Arc<Vec<u8>>>,
     large_bytes: usize,
     /// The keys whose values are not wanted, in order.
@@ -430,6 +430,17 @@ impl Lookups {
     #[doc(hidden)]
     #[inline(always)]
     pub fn set_content(&mut self, index: usize, found: Result<Option<Content<'_>>, Error>) {
+        self.set_sharing(index, found, None);
+    }
+
+    /// The same. If a large value is given as `shared` too, it is not copied.
+    #[inline(always)]
+    pub(crate) fn set_sharing(
+        &mut self,
+        index: usize,
+        found: Result<Option<Content<'_>>, Error>,
+        shared: Option<&Arc<Vec<u8>>>,
+    ) {
         debug_assert!(self.is_open(index));
         self.open -= 1;
         self.items[index].state = match found {
@@ -444,7 +455,7 @@ impl Lookups {
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
                     let rare = self.rare_mut();
-                    rare.large.push(Arc::new(value.to_vec()));
+                    rare.large.push(shared.cloned().unwrap_or_else(|| Arc::new(value.to_vec())));
                     rare.large_bytes += value.len();
                     rare.large.len() - 1
                 } else {

@@ -9,7 +9,7 @@ use hotshard_format::ids::{Incarnation, ServerId, ShardId};
 use hotshard_format::location;
 use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
-use hotshard_map::Extent;
+use hotshard_map::{Extent, Map};
 use hotshard_wire::prefetch::claim;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -52,7 +52,8 @@ pub(crate) enum Step {
     /// Nothing but an owner's reply, before which it would have taken its grant back.
     Silence,
     Record(Address),
-    /// This and the following are for [no key](Key::NONE).
+    /// This and the following are for [no key](Key::NONE). It is a record that any number of keys may wait for.
+    Shared(Address),
     Floor(CheckNumber),
     Watermarks,
     /// Any reply of a steward whose watermark is late.
@@ -183,6 +184,18 @@ impl Parcels {
         let server = select_unpredictable(is_other, other.server, one.server);
         let offset = select_unpredictable(is_other, other.offset, one.offset);
         (first.min(second) < GONE).then_some(Extent { server, offset })
+    }
+
+    /// The server to read a record from, and the offset there.
+    #[inline(always)]
+    pub fn replica(&self, map: &Map, at: Address, toss: u32) -> Option<(ServerId, u64)> {
+        let replicas = &map.segment(at.segment).filter(|row| row.born == at.born)?.replicas;
+        let whole = |nth| match replicas.get::<usize>(nth) {
+            Some(&it) if map.owed.is_empty() || !map.owes(at.segment, it.server) => it,
+            _ => NOWHERE,
+        };
+        let replica = self.choose([whole(0), whole(1)], toss)?;
+        Some((replica.server, replica.offset + u64::from(at.offset)))
     }
 
     /// Adds reads, each an offset and a length, for a server that was surveyed.

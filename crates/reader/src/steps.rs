@@ -1,8 +1,14 @@
 //! Takes many keys through one [step](crate::lookup) each.
 
+use std::sync::Arc;
+
+use hotshard_format::checksum::Address;
+use hotshard_format::record::Record;
+
 use crate::atlas::Atlas;
 use crate::batch::{Batch, Key};
 use crate::lookup::{Lookup, Means};
+use crate::lookups::LARGE;
 use crate::parcels::{Source, Step, Want};
 use crate::{Host, ahead};
 
@@ -40,7 +46,7 @@ impl<H: Host> Steps<'_, H> {
 
     /// Takes the results for `wants` from the front of `results`, and returns the rest.
     #[inline(never)]
-    pub fn take_in<'r>(self, from: Source, wants: &[Want], mut results: &'r [u8]) -> &'r [u8] {
+    pub fn take_in<'r>(mut self, from: Source, wants: &[Want], mut results: &'r [u8]) -> &'r [u8] {
         use Source::{Owner, Server};
         ahead::answers(self.batches, wants);
         for &Want { key, ref step, length } in wants {
@@ -57,6 +63,7 @@ impl<H: Host> Steps<'_, H> {
                 (&Step::Other(at, is_second), Server(id)) => {
                     step!(self, key, |it| it.compared(id, (at, is_second), bytes));
                 }
+                (&Step::Shared(at), _) => self.end_fetch(at, Some(bytes)),
                 (&Step::Floor(check), Server(id)) => circles.heard(self.host, check, id, bytes),
                 (Step::Watermarks, _) => circles.watermarks.heard(self.host.map(), bytes),
                 (&Step::Sweep(shard), _) => spills.swept(shard, bytes),
@@ -66,6 +73,20 @@ impl<H: Host> Steps<'_, H> {
             }
         }
         results
+    }
+
+    /// Gives a record to all who wait for it, or leaves them open.
+    #[inline(never)]
+    fn end_fetch(&mut self, at: Address, bytes: Option<&[u8]>) {
+        let record = bytes.and_then(|bytes| Record::decode(bytes, at, self.host.checksums()));
+        if let (Some(bytes), None) = (bytes, record) {
+            self.means.suspects.records.push((at, bytes.len() as u32));
+        }
+        let large = record.map(|it| it.value).filter(|value| value.len() >= LARGE);
+        let large = large.map(|value| Arc::new(value.to_vec()));
+        for key in self.means.fetches.remove(&at).expect("a shared read has its keys") {
+            step!(self, key, |it| record.map(|record| it.answer(at, record, large.as_ref())));
+        }
     }
 
     #[inline(never)]
@@ -78,7 +99,7 @@ impl<H: Host> Steps<'_, H> {
     }
 
     /// Makes up for a request that will have no result.
-    pub fn repeat(self, Want { key, step, length }: Want) {
+    pub fn repeat(mut self, Want { key, step, length }: Want) {
         use Step::*;
         match step {
             Home | All | Cell(_) | Other(..) | Location | Silence => {
@@ -86,6 +107,8 @@ impl<H: Host> Steps<'_, H> {
             }
             Overflow => step!(self, key, |it| it.read_overflow()),
             Record(at) => step!(self, key, |it| it.read_record(at, length)),
+            Shared(at) if self.means.fetch(self.host, at, length, 0).is_some() => {}
+            Shared(at) => self.end_fetch(at, None),
             Floor(number) => self.means.circles.lost(number),
             Sweep(shard) | Tags(shard) => self.means.spills.lost(shard),
             Watermarks | Presence => {}

@@ -1,7 +1,8 @@
 //! When a table shows that a key is absent.
 //!
 //! Two keys share a home slot and an overflow slot. A lookup of the first key reads one slot, and
-//! the other at any later time. It may get its watermark later still.
+//! the other at any later time. It may get its watermark later still. Its only circle is read between the two,
+//! so the table may have turned stale by the second.
 
 use stateright::{Model, Property};
 
@@ -16,6 +17,10 @@ pub enum Rule {
     RefillWhenPublished,
     /// A key stays in its slot for as long as it exists.
     SlotsStay,
+    /// The table was still getting every write after the home was read.
+    CircleAfterHome,
+    /// The overflow slot is read even if the home has never been used, and though keys go there only once the home is taken.
+    OverflowIsRead,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +44,7 @@ pub struct State {
     /// Committed, and not published.
     logged: [Option<Slot>; 2],
     table: [Slot; 2],
+    is_stale: bool,
     number: u8,
     /// The slots that the lookup has read, and whether the key has been absent since it began.
     read: Vec<Slot>,
@@ -53,6 +59,7 @@ pub enum Step {
     Swap(usize),
     Publish(usize),
     Relocate,
+    Outage,
     Read,
     Answer,
 }
@@ -78,15 +85,20 @@ impl Absence {
                 let is_new = old.is_none() && !state.has(key) && !is_logged;
                 let fits = if key.is_some() { is_new || key == old } else { old.is_some() };
                 let is_free = state.logged[at].is_none() || refills;
+                let is_home_free = state.published[0].key.is_none() && state.logged[0].is_none();
+                let skips_home = at == 1 && is_new && is_home_free;
+                (!skips_home || self.without != Some(Rule::OverflowIsRead)).then_some(())?;
                 (fits && is_free && state.number < self.changes).then_some(())?;
                 state.number += 1;
                 state.logged[at] = Some(Slot { key, number: state.number });
             }
             Step::Swap(at) => state.table[at] = state.logged[at]?,
             Step::Publish(at) => {
-                state.published[at] =
-                    state.logged[at].take().filter(|it| *it == state.table[at])?;
+                state.published[at] = state.logged[at]
+                    .take()
+                    .filter(|it| state.is_stale || *it == state.table[at])?;
             }
+            Step::Outage => state.is_stale = true,
             Step::Relocate => {
                 (self.without == Some(Rule::SlotsStay) && state.logged == [None; 2])
                     .then_some(())?;
@@ -94,6 +106,8 @@ impl Absence {
                 state.table.reverse();
             }
             Step::Read => {
+                let is_shut_out = state.is_stale && state.read.is_empty();
+                (!is_shut_out || self.without == Some(Rule::CircleAfterHome)).then_some(())?;
                 state.was_absent &= !state.read.is_empty();
                 state.read.push(*state.table.get(state.read.len()).filter(|it| it.key != SOUGHT)?);
             }
@@ -101,7 +115,9 @@ impl Absence {
                 let is_exempt =
                     |slot: &Slot| slot.key.is_some() || self.without == Some(Rule::EmptyIsSettled);
                 let counts = state.read.iter().all(|it| is_exempt(it) || state.is_settled(*it));
-                (counts && state.read.len() == 2).then_some(())?;
+                let stops_at_home =
+                    self.without == Some(Rule::OverflowIsRead) && state.read == [Slot::default()];
+                (counts && (state.read.len() == 2 || stops_at_home)).then_some(())?;
                 state.is_wrong = !state.was_absent;
                 state.read.clear();
             }
@@ -124,7 +140,7 @@ impl Model for Absence {
             steps.extend([None, Some(0), Some(1)].map(|key| Step::Log(at, key)));
             steps.extend([Step::Swap(at), Step::Publish(at)]);
         }
-        steps.extend([Step::Relocate, Step::Read, Step::Answer]);
+        steps.extend([Step::Relocate, Step::Outage, Step::Read, Step::Answer]);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {

@@ -73,7 +73,7 @@ fn any_three_events_and_a_write() {
 fn a_key_is_absent() {
     use absence::Rule::*;
     println!("absence: {} states", search(Absence { changes: 7, without: None }).unwrap());
-    for rule in [EmptyIsSettled, RefillWhenPublished, SlotsStay] {
+    for rule in [EmptyIsSettled, RefillWhenPublished, SlotsStay, CircleAfterHome, OverflowIsRead] {
         let steps = search(Absence { changes: 7, without: Some(rule) });
         println!("without {rule:?}: {:?}", steps.expect_err("the rule is not needed"));
     }

@@ -150,6 +150,7 @@ fn a_delete_that_is_not_published_makes_no_key_absent() {
         assert_eq!(calmly(&mut pool, &["c"]).0, ["open"]);
         pool.post(START + 1);
         assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], settled_trips));
+        assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], 2), "the watermark is known");
     }
 }
 
@@ -197,6 +198,68 @@ fn the_start_of_a_record_answers_only_for_a_slot_that_proves_its_key() {
     pool.write(offset + 5000, b"x");
     pool.put("a", record("a"), at + 2, START);
     assert_eq!(calmly(&mut pool, &["#a"]).0, ["open"]);
+}
+
+#[test]
+fn the_start_of_a_record_with_ids_answers_once_its_slot_is_seen_to_be_the_only_one() {
+    let (mut pool, [home, overflow]) = (pool(START), Pool::places("a"));
+    pool.put("a", Record { value: &[7; 9000], ids: &[1], ..record("a") }, home, START);
+    let (lookups, trips) = pool.look_up(&["#a"], |_, _| {});
+    assert_eq!((lookups.value_length(0), trips), (9000, 3));
+    assert!(pool.bytes < 1200, "{}", pool.bytes);
+    pool.put("a", record("a"), overflow, START);
+    pool.look_up(&["#a"], |_, _| {});
+    assert!(pool.bytes > 9000, "{}", pool.bytes);
+}
+
+#[test]
+fn lookups_of_one_record_share_a_read_and_then_a_copy_with_or_without_ids() {
+    for (length, ids) in [(30_000, &[][..]), (30_000, &[1]), (2000, &[])] {
+        let (mut pool, at) = (pool(START), Pool::places("a")[0]);
+        (0..2).for_each(|_| _ = calmly(&mut pool, &["a"]));
+        for value in [1, 2].map(|byte| vec![byte; length]) {
+            pool.put("a", Record { value: &value, ids, ..record("a") }, at, START);
+            for reads in [1, 0] {
+                let (lookups, trips) = pool.look_up(&["a"; 20], |_, _| {});
+                assert!((0..20).all(|part| lookups.content(part).unwrap().unwrap().value == value));
+                assert_eq!((pool.bytes as usize / length, trips), (reads, 2));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lookup_joins_no_read_of_a_record_that_has_been_replaced() {
+    let (mut pool, at) = (pool(START), Pool::places("a")[0]);
+    let mut reader = pool.reader.take().unwrap();
+    for byte in [1, 2] {
+        pool.put("a", Record { value: &[byte; 9000], ..record("a") }, at, START);
+        let mut lookups = Lookups::new();
+        lookups.push(b"a").unwrap();
+        assert!(reader.submit(byte.into(), lookups, [pool.now, Moment::NEVER]).is_none());
+        pool.round_trip(&mut reader);
+    }
+    pool.round_trip(&mut reader);
+    let first_byte = |lookups: &Lookups| lookups.content(0).unwrap().unwrap().value[0];
+    let found = reader.finished.iter().map(|it| (it.ticket, first_byte(&it.lookups)));
+    assert_eq!(Vec::from_iter(found), [(1, 1), (2, 2)]);
+}
+
+#[test]
+fn a_shared_read_goes_elsewhere_once_its_server_is_stuck_and_its_damage_leaves_all_open() {
+    let long = Record { value: &[7; 9000], ..record("a") };
+    for server in [0, 1] {
+        let mut pool = pool(START);
+        let offset = pool.put("a", long, Pool::places("a")[0], START);
+        let stop = |pool: &mut Pool, trips| {
+            pool.silent = Some(ServerId(server));
+            pool.stuck = pool.silent.filter(|_| trips >= 3);
+        };
+        assert_eq!(pool.look_up(&["a"; 3], stop).0.unanswered(), 0);
+        pool.reader.as_mut().unwrap().copies_mut().clear();
+        pool.write(offset + 5000, b"x");
+        assert_eq!(calmly(&mut pool, &["a"; 3]), (vec!["open"; 3], 2));
+    }
 }
 
 #[test]
