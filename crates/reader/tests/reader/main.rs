@@ -144,13 +144,15 @@ fn a_silent_stewards_slot_counts_once_both_tables_have_shown_it() {
 
 #[test]
 fn a_delete_that_is_not_published_makes_no_key_absent() {
-    for (position, settled_trips) in Pool::places("c").into_iter().zip([2, 3]) {
+    for position in Pool::places("c") {
         let mut pool = pool(START);
         pool.set_slot(position + 5, Slot::UNUSED.with_version(START + 1));
         assert_eq!(calmly(&mut pool, &["c"]).0, ["open"]);
         pool.post(START + 1);
-        assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], settled_trips));
-        assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], 2), "the watermark is known");
+        assert_eq!(
+            [(); 2].map(|_| calmly(&mut pool, &["c"])),
+            [(); 2].map(|_| (vec!["absent"], 2))
+        );
     }
 }
 
