@@ -6,10 +6,10 @@ pub mod clock;
 mod connection;
 #[cfg(feature = "datagrams")]
 mod datagrams;
-mod duty;
 mod heap;
 mod inbox;
 mod listen;
+mod load;
 mod names;
 mod poller;
 mod reach;
@@ -21,9 +21,9 @@ mod unpaced;
 pub use connection::{Connection, Input, LinkError};
 #[cfg(feature = "datagrams")]
 pub use datagrams::{Datagrams, RouteId};
-pub use duty::Duty;
 pub use heap::prefault_heap;
 pub use listen::{Exposed, ListenError, check_exposure, listen};
+pub use load::Load;
 pub use names::resolve;
 pub use poller::{Poller, Ready};
 pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};

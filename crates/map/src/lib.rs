@@ -19,7 +19,7 @@ mod restores;
 mod rows;
 mod stubs;
 mod twin;
-mod upgrade;
+mod version;
 mod watermark;
 
 pub use bequest::{Bequest, BequestKind, Stranded};
@@ -34,8 +34,8 @@ pub use harm::{Harm, Harms};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
-    Advice, Errand, Grant, HotKey, LastIndex, PING, PoolLink, REDIAL_AFTER, Reach, Renewal, Report,
-    SUSPECT, ShardLoad, StampWords, Strain, Survey, ToCoordinator, ToNode,
+    Advice, Errand, Grant, HotKey, LastIndex, MOST_GRACE, PING, PoolLink, REDIAL_AFTER, Reach,
+    Renewal, Report, SUSPECT, ShardLoad, StampWords, Strain, Survey, ToCoordinator, ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
@@ -43,5 +43,5 @@ pub use restores::{Guard, RestoreStep, Restores, Run};
 pub use rows::*;
 pub use stubs::{StubChange, Stubs};
 pub use twin::Twin;
-pub use upgrade::Rules;
+pub use version::ClusterVersion;
 pub use watermark::{Post, Watermarks};

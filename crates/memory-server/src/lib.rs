@@ -7,7 +7,6 @@ mod client;
 mod config;
 mod counters;
 mod leaving;
-mod load;
 mod network;
 mod readiness;
 mod region;

@@ -51,7 +51,7 @@ pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
 pub const RACK: u64 = ANSWER + ANSWER_BYTES as u64;
 pub const RACK_BYTES: usize = 64;
 
-/// The share of its time for which the server has lately had work, in parts of [`FULL_LOAD`]. Up to 0.5.0 it stays zero.
+/// How short of time the server has lately been, in parts of [`FULL_LOAD`]. Up to 0.5.0 it stays zero.
 pub const LOAD: u64 = RACK + RACK_BYTES as u64;
 pub const FULL_LOAD: u64 = 1000;
 

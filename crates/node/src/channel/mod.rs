@@ -23,12 +23,14 @@
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
 mod agenda;
+mod budget;
 pub mod coordinators;
 mod datagram_path;
 mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;
+pub mod liveness;
 pub mod missed_time;
 pub mod peers;
 pub mod period;

@@ -1,8 +1,8 @@
 //! The time between a node's rounds.
 //!
 //! A longer period makes fewer and fuller frames, which helps only those who are short of time for frames. So it follows
-//! the [load](hotshard_wire::region::LOAD) that the memory servers report. A late answer says nothing of that, since the
-//! network or a host that wakes threads late may be the cause.
+//! the [load](hotshard_wire::region::LOAD) that the memory servers report, or the node's own if that is higher. A late
+//! answer says nothing of either, since the network or a host that wakes threads late may be the cause.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const FULL: f32 = 64.0;
 /// Rounds of batches are further apart by up to this much, the emptier their frames are. That is a tenth of the 2 ms
 /// that a lookup may take, and leaves the CPU to the node's callers while the load is light.
 const FOR_EMPTY_FRAMES: Duration = Duration::from_micros(200);
-/// The servers should be idle for this share of their time, and for this long in each period. The second part makes nodes
+/// The busier end should be idle for this share of their time, and for this long in each period. The second part makes nodes
 /// whose periods differ come to the same one.
 const IDLE: (f32, Duration) = (0.1, Duration::from_micros(50));
 /// One server's load is read this often. Each reading changes the period by this part of the idle share that is lacking
@@ -24,7 +24,7 @@ pub const READ_LOAD: Duration = Duration::from_millis(4);
 const GAIN: f32 = 0.25;
 /// The weight of the last round in the means.
 const LATEST: f32 = 0.25;
-/// With *time to spare*, the servers' load has added at most one part in so many to the least period. With a period over this
+/// With *time to spare*, the load has added at most one part in so many to the least period. With a period over this
 /// long, a round has too many links to wake for each one's frame.
 const SPARE: (u32, Duration) = (2, Duration::from_micros(500));
 /// The *ceiling* is this many times the least period of the process with the most links. Frames then take about a ninth
@@ -73,7 +73,7 @@ impl Period {
         self.set(self.length);
     }
 
-    /// Takes in the share of its time for which one server has lately had work.
+    /// Takes in the load on the busier end of one link, as a share of its time.
     pub fn note_load(&mut self, load: f32) {
         let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
@@ -94,7 +94,7 @@ impl Period {
         self.keys / (FULL * self.links.max(1.0))
     }
 
-    /// Whether the servers could take more frames than rounds need. If those fill their time, this ends.
+    /// Whether both ends could take more frames than rounds need. If those fill their time, this ends.
     pub fn has_time_to_spare(&self) -> bool {
         let least = least(self.links);
         !self.is_fixed && self.length <= SPARE.1.min(least + least / SPARE.0)

@@ -8,7 +8,6 @@ use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use super::Node;
-use super::gauge::Gauge;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::word_at;
 use crate::context::purpose::{Purpose, Reader};
@@ -100,7 +99,7 @@ impl Node {
                     self.clock_heard(Witness::Server(server), Moment(word_at(word)), asked);
                 }
             }
-            Purpose::Load => result.into_iter().for_each(|word| Gauge::heard(ctx, word)),
+            Purpose::Load => result.into_iter().for_each(|word| self.gauge.heard(ctx, word)),
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Write(id, slot)) => {
                 let record = record(at);

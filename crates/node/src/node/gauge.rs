@@ -14,6 +14,8 @@ use crate::pace::Every;
 pub struct Gauge {
     every: Every,
     last: ServerId,
+    /// The node's own load, in the same unit.
+    pub own: u64,
 }
 
 impl Gauge {
@@ -30,7 +32,8 @@ impl Gauge {
         }
     }
 
-    pub fn heard(ctx: &mut Context, word: &[u8]) {
-        ctx.scheduler.period.note_load(word_at(word) as f32 / region::FULL_LOAD as f32);
+    pub fn heard(&self, ctx: &mut Context, word: &[u8]) {
+        let load = word_at(word).max(self.own);
+        ctx.scheduler.period.note_load(load as f32 / region::FULL_LOAD as f32);
     }
 }

@@ -37,6 +37,7 @@ pub struct Pool {
     pub is_leased: bool,
     /// It answers nothing, and the host knows.
     pub stuck: Option<ServerId>,
+    pub is_budget_spent: bool,
     /// It answers nothing, and the host does not know.
     pub silent: Option<ServerId>,
     pub missed: Duration,
@@ -80,8 +81,7 @@ impl Pool {
             Member { applicant, seat, state: MemberState::Active, trim, allocations, rack };
         map.members.insert(STEWARD, member);
         let pair = |offset| [0, 1].map(|id| Extent { server: ServerId(id), offset });
-        let mut tables = Tables::new(MapVersion(1), GEOMETRY.buckets, pair(TABLE));
-        tables.generation = Some(MapVersion(1));
+        let tables = Tables::new(MapVersion(1), GEOMETRY.buckets, pair(TABLE));
         let (epoch, draft, retabled, handed_over) = Default::default();
         let placement = Placement { steward: STEWARD, owned: true };
         map.shards.push(Shard {
@@ -114,6 +114,7 @@ impl Pool {
             wall,
             is_leased,
             stuck,
+            is_budget_spent: false,
             silent,
             verbs,
             memories,
@@ -291,6 +292,12 @@ impl Host for Pool {
     fn reach(&self, server: ServerId) -> Reach {
         if self.stuck == Some(server) { Reach::Stuck } else { Reach::Prompt }
     }
+
+    fn may_hedge(&self) -> bool {
+        !self.is_budget_spent
+    }
+
+    fn charge_repeat(&self, _: usize, _: usize) {}
 
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
         self.verbs += reads.len();
