@@ -1,8 +1,9 @@
-"""EXISTS is asked of long hashes that have each had one HS.HSPEND.
+"""EXISTS, TYPE and TTL are asked of long hashes that have each had one HS.HSPEND.
 
-Right: it reads only their starts from the pool. --control: they are charged with HINCRBY.
+Right: they read only their starts from the pool. --control: they are charged with HINCRBY.
 """
 
+import time
 from pathlib import Path
 
 import rig
@@ -20,10 +21,15 @@ def case(control: bool) -> tuple[bool, str]:
         client = Connection(c.nodes[1])
         client.surely(("HSET", key, "total", 100, "creative", "x" * BYTES) for key in KEYS)
         client.surely(("HINCRBY", key, "total", -1) if control else ("HS.HSPEND", key, "auction", "total", 1) for key in KEYS)
-        before = carried()
-        client.surely(("EXISTS", key) for key in KEYS)
-        cost = (carried() - before) // len(KEYS)
-    return cost > BYTES / 2, f"EXISTS moved {cost} bytes for a hash of {BYTES}"
+        # The writes' own traffic must have ended, and each command must be one that the reader answers.
+        time.sleep(1)
+        costs = {}
+        for command in "EXISTS", "TYPE", "TTL":
+            before = carried()
+            for key in KEYS:
+                client.surely([(command, key)])
+            costs[command] = (carried() - before) // len(KEYS)
+    return max(costs.values()) > BYTES / 2, f"the commands moved {costs} bytes for a hash of {BYTES}"
 
 
 rig.main(case)
