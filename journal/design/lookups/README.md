@@ -36,3 +36,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [waking-tasks](waking-tasks.md) | 2027-01-09 | Why a task wakes other tasks, and trials of a worker that runs the node and of spinning for single keys. |
 | [what-a-call-costs](what-a-call-costs.md) | 2027-01-09 | What tasks and threads cost beside a pipeline, and five ways to make a call cheaper that gained too little. |
 | [a-ceiling-on-the-period](a-ceiling-on-the-period.md) | 2027-01-09 | Why small clusters were slow on a busy host, and how their size now bounds what they hold back. |
+| [shared-reads](shared-reads.md) | 2027-01-10 | One read for all lookups of a changed hot record, copies of keys with ids, and a shortcut to absence that is wrong. |
