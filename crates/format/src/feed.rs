@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,6 +56,9 @@ impl Selection {
     }
 }
 
+/// A ledger that is not behind has read a page after this time.
+pub const AGED: Duration = Duration::from_secs(1);
+
 /// How far a steward's feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
@@ -63,6 +67,11 @@ pub struct Progress {
     pub version: MapVersion,
     /// The batches before this count.
     pub committed: BatchNumber,
+}
+
+impl Progress {
+    /// Stands for a count that only the steward knew.
+    pub const ALL_PAGES: u64 = u64::MAX;
 }
 
 /// One entry of the feed in a batch's trailer.

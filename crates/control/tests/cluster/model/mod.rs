@@ -162,6 +162,7 @@ impl Cluster {
             servers: servers.iter().map(|server| server.address.clone()).collect(),
             nodes: shape.nodes as u32,
             policy: shape.policy,
+            ..Config::default()
         };
         let mut cluster = Self {
             now: Now::default(),
@@ -346,6 +347,7 @@ impl Cluster {
                     resolved: self.has_names.then(|| ([127, 0, 0, host], 7200).into()),
                     leaving: false,
                     rack: server.rack,
+                    release: hotshard_wire::Release::THIS,
                     question: self.questions.get(&server.incarnation).copied(),
                 });
                 self.coordinators[from].control.probed(probe, result, now);
