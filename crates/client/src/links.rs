@@ -350,6 +350,10 @@ impl Links {
         }
     }
 
+    pub fn undelivered(&self, id: LinkId) -> Option<usize> {
+        self.links[*self.keys.get(&id)?].connection.undelivered()
+    }
+
     pub fn send(&mut self, id: LinkId, frames: &[u8]) {
         let began = Moment(clock::boot_nanos());
         let Some(&key) = self.keys.get(&id) else { return };

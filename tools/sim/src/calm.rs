@@ -46,6 +46,9 @@ pub struct Sizes {
     /// With --links: the Mbit/s into each node. All other ports are then wide
     #[arg(long, requires = "links")]
     pub mbit: Option<u64>,
+    /// With --links: the milliseconds of TCP's least time-out [default: 200, as before Linux 6.15]
+    #[arg(long, requires = "links")]
+    pub time_out: Option<u64>,
     /// With --links: the auctions a second on each node
     #[arg(long, requires = "links")]
     pub auctions: Option<u64>,
@@ -69,6 +72,8 @@ impl Plan {
         let (nodes, servers) = (sizes.nodes.unwrap_or(nodes), sizes.servers.unwrap_or(servers));
         let is_noisy = dice.percent(50) || links == Links::Cloud;
         let network = if is_noisy { Network::CLOUD } else { Network::QUIET };
+        let network =
+            sizes.time_out.map_or(network, |it| Network { least_time_out: it * MILLI, ..network });
         let mut plan = calm(nodes, servers, network, seed);
         let span = sizes.seconds.unwrap_or(4) * SECOND;
         plan.load.span = span;

@@ -107,8 +107,9 @@ impl Net {
 impl World {
     pub(crate) fn dial(&mut self, from: Host, to: Host, identity: Identity) -> SocketId {
         let id = SocketId(self.net.sockets.len());
+        let least_time_out = self.setup.network.map_or(0, |it| it.least_time_out);
         for (host, open) in [(from, true), (to, false)] {
-            let (inbound, tcp) = (VecDeque::new(), Tcp::new());
+            let (inbound, tcp) = (VecDeque::new(), Tcp::new(least_time_out));
             self.net.sockets.push(Socket {
                 host,
                 open,

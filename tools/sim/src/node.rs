@@ -31,7 +31,10 @@ pub enum Output {
 }
 
 #[derive(Default)]
-struct Outputs(VecDeque<Output>);
+struct Outputs(VecDeque<Output>, Undelivered);
+
+/// For the links to memory servers, in a plan with a network.
+type Undelivered = Vec<(LinkId, usize)>;
 
 impl Io for Outputs {
     fn dial(&mut self, link: LinkId, address: &str, local: Identity) {
@@ -43,6 +46,7 @@ impl Io for Outputs {
     }
 
     fn send(&mut self, link: LinkId, mut frames: &[u8]) {
+        self.1.iter_mut().filter(|it| it.0 == link).for_each(|it| it.1 += frames.len());
         while !frames.is_empty() {
             let body = frame::take(&mut frames, frame::MAX_BODY).ok().flatten();
             self.0.push_back(Output::Frame(link, body.expect("a node sends whole frames").into()));
@@ -55,6 +59,10 @@ impl Io for Outputs {
 
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
+    }
+
+    fn undelivered(&self, link: LinkId) -> Option<usize> {
+        self.1.iter().find(|it| it.0 == link).map(|it| it.1)
     }
 }
 
@@ -168,6 +176,14 @@ impl World {
         }
         let spent = Duration::from_nanos(self.setup.cost * arrived as Nanos);
         process.node.add_busy(spent);
+        if self.setup.network.is_some() {
+            process.unsent.1.clear();
+            for (&link, &socket) in &process.sockets {
+                if matches!(self.net.remote(socket), Host::Server(_)) {
+                    process.unsent.1.push((link, self.net.socket(socket).tcp.undelivered()));
+                }
+            }
+        }
         let next = process.node.poll(now, &mut process.unsent);
         let next = self.clocks[host.index()].when(next);
         let next = if inbox.is_empty() { next } else { 0 };

@@ -30,4 +30,9 @@ pub trait Io {
 
     /// Ends a job. Every job ends exactly once.
     fn complete(&mut self, ticket: Ticket, done: Done);
+
+    /// How many of the bytes that were sent on a link the other host has yet to acknowledge, if the driver can tell.
+    fn undelivered(&self, _: LinkId) -> Option<usize> {
+        None
+    }
 }

@@ -30,6 +30,8 @@ pub struct Network {
     pub round_trip: Nanos,
     pub round_trip_p99: Nanos,
     pub mtu: u64,
+    /// TCP's. Links ask for 20 ms, and get 200 before Linux 6.15.
+    pub least_time_out: Nanos,
     pub lost_in_a_million: u64,
     pub nodes: Rates,
     pub servers: Rates,
@@ -56,6 +58,7 @@ impl Network {
         round_trip: 2 * MILLI,
         round_trip_p99: 12 * MILLI,
         mtu: 1500,
+        least_time_out: 200 * MILLI,
         lost_in_a_million: 1000,
         nodes: Rates { inward: 1000 * MEGABIT, ..Rates::WIDE },
         servers: Rates { outward: 4000 * MEGABIT, ..Rates::WIDE },
@@ -68,6 +71,7 @@ impl Network {
         round_trip: 200 * MICRO,
         round_trip_p99: 400 * MICRO,
         mtu: 9000,
+        least_time_out: 200 * MILLI,
         lost_in_a_million: 0,
         nodes: Rates::WIDE,
         servers: Rates::WIDE,
@@ -202,24 +206,20 @@ impl World {
     /// The delay of a message whose link is only modelled, as the coordinators' are. It meets jitter and loss.
     pub(crate) fn modelled_delay(&mut self, network: Network) -> Nanos {
         let is_lost = (self.dice.below(1_000_000) as u64) < network.lost_in_a_million;
-        network.one_way(&mut self.dice) + if is_lost { tcp::LEAST_TIMEOUT } else { 0 }
+        network.one_way(&mut self.dice) + if is_lost { network.least_time_out } else { 0 }
     }
 
     /// What the ports add to an exchange on a new connection, as a probe's is. `None` if it is lost in the opening,
     /// which TCP repeats only after a second.
     pub(crate) fn modelled_exchange(&mut self, near: Host, far: Host) -> Option<Nanos> {
-        if self.setup.network.is_none() {
-            return Some(0);
-        }
+        let Some(time_out) = self.setup.network.map(|it| it.least_time_out) else { return Some(0) };
         let now = self.now();
         let mut leg = |from, to, bytes| {
             Some(self.cross(from, to, bytes)? + self.enqueue(to, Side::In, bytes)? - 2 * now)
         };
         let opening = leg(near, far, HEADERS)? + leg(far, near, HEADERS)?;
         let legs = [(near, far), (far, near)].into_iter().cycle().take(4);
-        Some(legs.fold(opening, |sum, (from, to)| {
-            sum + leg(from, to, 1500).unwrap_or(tcp::LEAST_TIMEOUT)
-        }))
+        Some(legs.fold(opening, |sum, (from, to)| sum + leg(from, to, 1500).unwrap_or(time_out)))
     }
 
     /// Schedules the host's next short pause, if the network has them.

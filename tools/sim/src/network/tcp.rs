@@ -1,7 +1,7 @@
 //! One direction of a TCP connection, as Linux has it with Reno.
 //!
 //! It has slow start, selective acknowledgements with RACK's loss detection and tail loss probes (RFC 8985), and
-//! time-outs that double (RFC 6298). The receiver gives out bytes only in order. It acknowledges every segment at once,
+//! time-outs that double (RFC 6298), but not at first on a thin stream. The receiver gives out bytes only in order. It acknowledges every segment at once,
 //! and its window is never full.
 
 use std::collections::VecDeque;
@@ -12,11 +12,12 @@ use crate::host::Host;
 use crate::net::{Packet, SocketId};
 use crate::world::{Event, World};
 
-pub const LEAST_TIMEOUT: Nanos = 200 * MILLI;
 const FIRST_TIMEOUT: Nanos = SECOND;
 const FIRST_WINDOW: usize = 10;
 /// A node hears of a frame's progress no more often, which saves it turns.
 const BETWEEN_PARTS: Nanos = MILLI;
+/// With under so many segments out, so many time-outs in a row do not double. Every link asks for that.
+const THIN: (usize, u32) = (4, 6);
 const MOST_DOUBLINGS: u32 = 9;
 
 /// One sending of a segment.
@@ -72,6 +73,9 @@ pub struct Tcp {
     recovers_at: u64,
     /// The smoothed round trip and its variation. Only the opening is sent until they are known.
     round_trip: Option<(Nanos, Nanos)>,
+    least_time_out: Nanos,
+    /// In a row.
+    time_outs: u32,
     doublings: u32,
     has_probed: bool,
     /// When the timer is due, and when an event will look at it.
@@ -80,7 +84,7 @@ pub struct Tcp {
 }
 
 impl Tcp {
-    pub fn new() -> Self {
+    pub fn new(least_time_out: Nanos) -> Self {
         Self {
             packets: VecDeque::new(),
             written: 0,
@@ -98,6 +102,8 @@ impl Tcp {
             growth: 0,
             recovers_at: 0,
             round_trip: None,
+            least_time_out,
+            time_outs: 0,
             doublings: 0,
             has_probed: false,
             due: Nanos::MAX,
@@ -111,9 +117,15 @@ impl Tcp {
         self.written = self.segmented;
     }
 
+    /// What has been written and is not acknowledged in order.
+    pub fn undelivered(&self) -> usize {
+        (self.written - self.segmented + self.segments.iter().map(|it| it.bytes).sum::<u64>())
+            as usize
+    }
+
     fn timeout(&self) -> Nanos {
         let measured =
-            |(smooth, variation): (Nanos, Nanos)| smooth + LEAST_TIMEOUT.max(4 * variation);
+            |(smooth, variation): (Nanos, Nanos)| smooth + self.least_time_out.max(4 * variation);
         self.round_trip.map_or(FIRST_TIMEOUT, measured) << self.doublings
     }
 
@@ -199,7 +211,7 @@ impl Tcp {
         while self.segments.pop_front_if(|it| it.fate == Fate::Acknowledged).is_some() {
             (self.first, self.given) = (self.first + 1, self.given - 1);
         }
-        (self.doublings, self.has_probed) = (0, false);
+        (self.time_outs, self.doublings, self.has_probed) = (0, 0, false);
         // A path keeps its packets in order, so whatever was sent before is lost.
         if self.give_up(|it| it.last < newest) && !self.is_recovering() {
             self.halve();
@@ -231,11 +243,14 @@ impl Tcp {
     }
 
     fn time_out(&mut self) {
-        if self.doublings == 0 {
+        if self.time_outs == 0 {
             self.halve();
         }
         self.give_up(|_| true);
-        (self.window, self.doublings) = (1, MOST_DOUBLINGS.min(self.doublings + 1));
+        let is_thin =
+            self.round_trip.is_some() && self.segments.len() < THIN.0 && self.time_outs <= THIN.1;
+        self.doublings = if is_thin { 0 } else { MOST_DOUBLINGS.min(self.doublings + 1) };
+        (self.window, self.time_outs) = (1, self.time_outs + 1);
     }
 }
 
@@ -315,7 +330,7 @@ impl World {
                 tcp.time_out();
             }
             tcp.restart_timer(now);
-            let repeated = tcp.doublings > 1;
+            let repeated = tcp.time_outs > 1;
             match probe {
                 Some(place) => self.send_segment(from, place),
                 None if repeated => self.tally.add("TCP time-outs that followed another", 1),
@@ -332,7 +347,7 @@ mod tests {
 
     /// An open connection with a round trip of 1 ms, which has sent so many segments.
     fn sent(count: usize) -> Tcp {
-        let mut tcp = Tcp { round_trip: Some((MILLI, 0)), ..Tcp::new() };
+        let mut tcp = Tcp { round_trip: Some((MILLI, 0)), ..Tcp::new(200 * MILLI) };
         tcp.write(Packet::Frame(vec![0; 100 * count - 4]), 0);
         while let Some(place) = tcp.next(100) {
             tcp.segments[place].last = Sending { order: place as u64, at: 0 };
@@ -352,17 +367,17 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_segment_waits_for_time_outs_that_double() {
-        assert_eq!(sent(2).due, 4 * MILLI);
-        let mut tcp = sent(1);
-        let waits = [(); 3].map(|()| {
-            let wait = tcp.due / MILLI;
-            tcp.time_out();
-            tcp.restart_timer(0);
-            assert_eq!((tcp.next(100), tcp.next(100)), (Some(0), None));
-            tcp.segments[0].fate = Fate::Flying;
-            wait
-        });
-        assert_eq!(waits, [201, 402, 804]);
+    fn time_outs_double_unless_the_stream_is_thin() {
+        assert_eq!([1, 2].map(|count| sent(count).due / MILLI), [201, 4]);
+        let waits = |mut tcp: Tcp| {
+            [(); 3].map(|()| {
+                tcp.time_out();
+                tcp.restart_timer(0);
+                assert_eq!((tcp.next(100), tcp.next(100)), (Some(0), None));
+                tcp.segments[0].fate = Fate::Flying;
+                tcp.due / MILLI
+            })
+        };
+        assert_eq!([sent(3), sent(4)].map(waits), [[201; 3], [402, 804, 1608]]);
     }
 }

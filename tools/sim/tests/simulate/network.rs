@@ -45,17 +45,18 @@ fn a_seed_with_a_network_replays_exactly() {
     assert_eq!(run(&plan, false), run(&plan, false));
 }
 
-/// One or two puts go to a steward whose port takes over a second for each.
+/// One or two puts go to a steward whose port takes over a second for each, on the way in or to the pool.
 #[test]
 fn a_frame_that_takes_a_second_does_not_cut_its_link() {
-    for seed in 0..4 {
+    let (wide, rate) = (Rates::WIDE, 4 * MEGABIT);
+    let ways = [Rates { inward: rate, ..wide }, Rates { outward: rate, ..wide }];
+    for (seed, rates) in (0..8).zip(ways.into_iter().cycle()) {
         let mut plan = Plan::with_links(Links::Cloud, small(), seed);
         (plan.setup.network, plan.setup.shards) =
             (Some(Network { mtu: 1500, ..Network::QUIET }), 1);
         (plan.setup.segment_bytes, plan.load.rate, plan.load.span) = (4 << 20, 1, 3 * SECOND);
         plan.setup.datagrams = None;
-        let narrow =
-            Fault::Narrow { rates: Rates { inward: 4 * MEGABIT, ..Rates::WIDE }, span: 3 * SECOND };
+        let narrow = Fault::Narrow { rates, span: 3 * SECOND };
         let loader = Fault::Load(Loader { under_way: 1, value_bytes: 700_000, span: MILLI });
         let loaders = (0..2).map(|n| (0, Who::Host(Host::Node(n)), loader));
         plan.scenes =

@@ -97,10 +97,11 @@ impl<T: Token> Pool<T> {
     ) {
         let heartbeat = self.fence_read();
         for server in &mut self.servers {
-            if server.dial.open().is_none() {
+            let Some(link) = server.dial.open() else {
                 server.dial.poll(now, &map.servers[&server.id].address, local, links, io);
                 continue;
-            }
+            };
+            server.follow_delivery(now, || io.undelivered(link));
             let idle = server.sent.is_empty() && now - server.last_sent >= HEARTBEAT;
             if idle && server.open.is_empty() {
                 server.push(&[heartbeat], T::HEARTBEAT);
