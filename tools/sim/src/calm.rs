@@ -97,9 +97,11 @@ impl Plan {
         let inward = |inward| Some(Rates { inward, ..Rates::WIDE });
         let given = sizes.mbit.map(|mbit| mbit * MEGABIT);
         let rates_of = |host| match (links, host, given) {
-            (Links::Narrow, Host::Node(0), _) => inward(given.unwrap_or(rate) / 10),
+            (Links::Narrow, Host::Node(0), _) => {
+                inward(given.map_or(rate / 2 + 4 * MEGABIT, |it| it / 10))
+            }
             (_, Host::Node(_), Some(given)) => inward(given),
-            (Links::Narrow, Host::Node(_), None) => inward(rate),
+            (Links::Narrow, Host::Node(_), None) => inward(5 * rate + 40 * MEGABIT),
             (Links::Full, _, None) => match (ports, host) {
                 (..3, Host::Node(_)) => inward(rate),
                 (3, Host::Node(_)) => Some(Rates { inward: rate, outward: 3 * rate }),

@@ -17,6 +17,17 @@ fn the_cloud_network_upsets_nothing() {
 }
 
 #[test]
+fn loaders_that_fill_their_links_upset_nothing() {
+    let tally = assert_passes(12, |seed| Plan::with_links(Links::Full, small(), seed));
+    assert!(tally.counts.contains_key("packets that a full port dropped"));
+}
+
+#[test]
+fn one_narrow_link_upsets_nothing() {
+    assert_passes(4, |seed| Plan::with_links(Links::Narrow, small(), seed));
+}
+
+#[test]
 fn loaders_get_no_more_than_the_ports_carry() {
     let sizes = Sizes { mbit: Some(8), under_way: Some(16), auctions: Some(0), ..small() };
     let Report { tally, .. } = run(&Plan::with_links(Links::Full, sizes, 0), false);
