@@ -214,3 +214,20 @@ fn a_part_of_a_frame_stays_with_its_connection_while_others_share_the_buffers() 
         assert!(std::mem::take(&mut pair.ends[cut].frames) == [short, long]);
     }
 }
+
+#[test]
+fn what_the_other_end_has_no_room_for_is_undelivered_until_it_reads() {
+    let mut pair = Pair::established();
+    let (frame, dialer) = (framed(&vec![0; frame::MAX_BODY]), &mut pair.ends[1].connection);
+    let mut frames = 0;
+    while dialer.backlog() == 0 {
+        dialer.send(&frame).unwrap();
+        frames += 1;
+    }
+    assert!((dialer.backlog() + 1..=frames * frame.len()).contains(&dialer.undelivered().unwrap()));
+    pair.run_until(|ends| ends[0].frames.len() == frames);
+    // The reply carries the last acknowledgement.
+    pair.ends[0].connection.send(&framed(&[])).unwrap();
+    pair.run_until(|ends| ends[1].frames.len() == 1);
+    assert_eq!(pair.ends[1].connection.undelivered(), Some(0));
+}
