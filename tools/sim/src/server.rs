@@ -130,7 +130,10 @@ impl World {
         let now = self.now();
         let Some(server) = &mut self.servers[s] else { return };
         let idle: Vec<SocketId> = (server.links.iter())
-            .filter(|&(&id, &(_, active))| active.max(self.net.socket(id).held_until) + IDLE < now)
+            .filter(|&(&id, &(_, active))| {
+                active.max(self.net.socket(id).held_until) + IDLE < now
+                    && !self.net.socket(id.other_end()).tcp.is_in_mid_frame()
+            })
             .map(|(&id, _)| id)
             .collect();
         idle.iter().for_each(|&socket| server.detach(socket));

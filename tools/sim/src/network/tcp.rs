@@ -117,6 +117,11 @@ impl Tcp {
         self.written = self.segmented;
     }
 
+    /// Whether the receiver has a part of a frame, and the rest is to come.
+    pub fn is_in_mid_frame(&self) -> bool {
+        self.packets.front().is_some_and(|(end, packet)| end - packet.bytes() < self.in_order)
+    }
+
     /// What has been written and is not acknowledged in order.
     pub fn undelivered(&self) -> usize {
         (self.written - self.segmented + self.segments.iter().map(|it| it.bytes).sum::<u64>())
