@@ -67,7 +67,6 @@ impl<'a> Sitting<'a> {
         let (seconds, start) = (start.elapsed().as_secs_f64(), Instant::now());
         eprintln!("Loaded in {seconds:.1} s, {} keys/s.", Count(keys / seconds));
         rig.conditions.network_in_load.iter().for_each(|figures| eprintln!("  {figures}"));
-        rig.conditions.settings.insert("load_seconds".to_owned(), seconds.into());
         let ageing = args.ageing.unwrap_or((args.load.duration / 4).min(10));
         let share = rig.guarded(|rig| rig.wake_cleaner(Duration::from_secs(ageing.into())))?;
         if share > 0.0 {

@@ -97,7 +97,18 @@ impl Crew {
         replies: &mut Replies,
         progress: &mut dyn FnMut(u32, Tick),
     ) -> Result<()> {
-        while until.is_some() || replies.len() < self.sockets.iter().flatten().count() {
+        self.wait_for(self.sockets.iter().flatten().count(), until, replies, progress)
+    }
+
+    /// The same, where `count` replies are enough.
+    pub fn wait_for(
+        &self,
+        count: usize,
+        until: Option<Instant>,
+        replies: &mut Replies,
+        progress: &mut dyn FnMut(u32, Tick),
+    ) -> Result<()> {
+        while until.is_some() || replies.len() < count {
             let left = until.map_or(Duration::MAX, |until| until - Instant::now());
             match self.replies.recv_timeout(left) {
                 Err(RecvTimeoutError::Timeout) => break,

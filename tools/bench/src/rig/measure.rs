@@ -26,7 +26,14 @@ impl Rig {
 
     pub fn load(&mut self) -> Result<()> {
         let watch = self.hosts.watch(self.observer.clone())?;
-        self.crew.ask(|_| Order::Load)?;
+        let (began, mut replies, mut seconds) = (Instant::now(), Replies::new(), BTreeMap::new());
+        self.crew.order(|_| Order::Load)?;
+        for (name, percent) in [("half", 50), ("nine_tenths", 90), ("last", 100)] {
+            let count = (self.dataset.generators as usize * percent).div_ceil(100);
+            self.crew.wait_for(count, None, &mut replies, &mut |_, _| {})?;
+            seconds.insert(name, began.elapsed().as_secs_f64());
+        }
+        self.conditions.settings.insert("load_seconds".to_owned(), serde_json::json!(seconds));
         self.conditions.network_in_load = self.hosts.figures(watch)?;
         Ok(())
     }
