@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
 /// The kernel closes a connection whose far end has vanished after a few of these.
@@ -146,7 +146,7 @@ impl Connection {
 async fn connect_to_any(mut untried: &[SocketAddr]) -> io::Result<TcpStream> {
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.extend(untried.split_off_first().copied().map(TcpStream::connect));
+        attempts.extend(untried.split_off_first().copied().map(connect));
         tokio::select! {
             biased;
             ended = attempts.next() => match ended {
@@ -157,6 +157,12 @@ async fn connect_to_any(mut untried: &[SocketAddr]) -> io::Result<TcpStream> {
             () = tokio::time::sleep(HEAD_START), if !untried.is_empty() => {}
         }
     }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = hotshard_link::tuned_socket(address)?;
+    socket.set_nonblocking(true)?;
+    TcpSocket::from_std_stream(socket.into()).connect(address).await
 }
 
 pub fn framed(message: &impl Serialize) -> Vec<u8> {

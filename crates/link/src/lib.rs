@@ -3,6 +3,7 @@
 
 pub mod buffers;
 pub mod clock;
+mod congestion;
 mod connection;
 #[cfg(feature = "datagrams")]
 mod datagrams;
@@ -16,8 +17,8 @@ mod reach;
 mod secret;
 mod slice;
 mod spin;
-mod unpaced;
 
+pub use congestion::{Congestion, tune, tuned_socket};
 pub use connection::{Connection, Input, LinkError};
 #[cfg(feature = "datagrams")]
 pub use datagrams::{Datagrams, RouteId};
@@ -30,4 +31,3 @@ pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
-pub use unpaced::unpaced_socket;

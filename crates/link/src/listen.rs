@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 
 use crate::Secret;
-use crate::unpaced::ask_for_reno;
+use crate::congestion::tune;
 
 /// A listener that other machines could reach would have had no credential.
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +44,7 @@ pub fn listen(address: SocketAddr, secret: Option<&Secret>) -> Result<TcpListene
     check_exposure(address, secret.is_some(), "a cluster secret (HOTSHARD_SECRET or a file)")?;
     let failed = |error| ListenError::Bind { address, error };
     let listener = TcpListener::bind(address).map_err(failed)?;
-    ask_for_reno(&listener);
+    tune(&listener);
     listener.set_nonblocking(true).map_err(failed)?;
     Ok(listener)
 }

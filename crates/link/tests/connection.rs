@@ -1,11 +1,16 @@
 //! Two connections on loopback, driven by one poller.
 
+use std::io::Read;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use hotshard_link::clock::boot_nanos;
-use hotshard_link::{Connection, Input, LinkError, Poller, Secret, listen, unpaced_socket};
+use hotshard_link::{
+    Congestion, Connection, Input, LinkError, Poller, Secret, listen, tuned_socket,
+};
 use hotshard_wire::{Identity, Role, frame, handshake};
 use mio::Token;
+use socket2::{SockFilter, Socket};
 
 const DIALER: Identity = Identity::anonymous(Role::Node);
 const ACCEPTOR: Identity = Identity::anonymous(Role::MemoryServer);
@@ -177,11 +182,54 @@ fn both_ends_have_reno_from_the_start() {
     let listener = listen(([127, 0, 0, 1], 0).into(), None).unwrap();
     listener.set_nonblocking(false).unwrap();
     let address = listener.local_addr().unwrap();
-    let dialer = unpaced_socket(address).unwrap();
+    let dialer = tuned_socket(address).unwrap();
     dialer.connect(&address.into()).unwrap();
     for end in [listener.accept().unwrap().0, dialer.into()] {
         assert_eq!(rustix::net::sockopt::tcp_congestion(end).unwrap(), "reno");
     }
+}
+
+/// The algorithm of a socket that has sent a few bytes, whose first try may have been dropped.
+fn congestion_control_after(loss: bool) -> String {
+    let listener = listen(([127, 0, 0, 1], 0).into(), None).unwrap();
+    listener.set_nonblocking(false).unwrap();
+    let (address, mut congestion) = (listener.local_addr().unwrap(), Congestion::default());
+    let sender = tuned_socket(address).unwrap();
+    sender.connect(&address.into()).unwrap();
+    let mut receiver = Socket::from(listener.accept().unwrap().0);
+    let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    loss.then(|| receiver.attach_filter(&[drop_all]).unwrap());
+    congestion.tend(&sender, 0);
+    sender.send(b"lost").unwrap();
+    // The kernel may put the packet off, so it must be seen to have been dropped.
+    while loss && drops(&receiver) == 0 {
+        std::thread::yield_now();
+    }
+    loss.then(|| receiver.detach_filter().unwrap());
+    receiver.read_exact(&mut [0; 4]).unwrap();
+    // The answer brings the acknowledgement.
+    receiver.send(b"!").unwrap();
+    (&sender).read_exact(&mut [0]).unwrap();
+    congestion.tend(&sender, 1_000_000_000);
+    rustix::net::sockopt::tcp_congestion(&sender).unwrap()
+}
+
+fn drops(socket: &Socket) -> u32 {
+    let mut counts = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (fd, place) = (socket.as_raw_fd(), counts.as_mut_ptr().cast());
+    let mut length = size_of_val(&counts) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `counts`, and both outlive the call.
+    let status =
+        unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, place, &mut length) };
+    assert_eq!(status, 0);
+    counts[libc::SK_MEMINFO_DROPS as usize]
+}
+
+#[test]
+fn a_link_takes_bbr_once_it_has_lost_a_packet_if_the_host_allows_that() {
+    let other = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let best = rustix::net::sockopt::set_tcp_congestion(other, "bbr").map_or("reno", |()| "bbr");
+    assert_eq!([false, true].map(congestion_control_after), ["reno", best]);
 }
 
 #[test]

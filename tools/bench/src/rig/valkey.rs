@@ -1,15 +1,18 @@
 //! A Valkey Cluster of the benchmark's own, and the slots of any.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_cluster::PortRange;
+use hotshard_link::Congestion;
 use procfs::process::{FDTarget, Process};
 use redis::{Connection, Value, cmd};
-use rustix::net::sockopt::{set_tcp_congestion, set_tcp_nodelay};
+use rustix::net::sockopt::set_tcp_nodelay;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde_json::json;
 
@@ -47,6 +50,7 @@ pub struct Valkey {
     pids: Vec<u32>,
     addresses: Vec<SocketAddr>,
     _ports: PortRange,
+    _tending: Option<mpsc::Sender<()>>,
     _children: Children,
 }
 
@@ -90,7 +94,8 @@ impl Valkey {
             let log = dir.join(format!("valkey-{server}.log"));
             pids.push(children.start(&line, &own, &log)?);
         }
-        let valkey = Self { pids, addresses, _ports: ports, _children: children };
+        let _tending = hosts.is_emulated().then(|| tend_sockets(pids.clone()));
+        let valkey = Self { pids, addresses, _ports: ports, _tending, _children: children };
         let version = valkey.form()?;
         into.target =
             format!("Valkey Cluster {version}, {primaries} primaries with a replica each");
@@ -101,9 +106,9 @@ impl Valkey {
         ];
         into.settings.extend(settings.map(|(name, value)| (name.to_owned(), json!(value))));
         into.notes.push(match valkey.pids.iter().try_for_each(|&pid| tune_sockets(pid)) {
-            Ok(()) => "Valkey's sockets were given TCP_NODELAY and Reno.".to_owned(),
+            Ok(()) => "Valkey's sockets were given hotshard's TCP options.".to_owned(),
             Err(error) => format!(
-                "TCP_NODELAY and Reno could not be set on Valkey's sockets ({error}), so WAIT may \
+                "TCP_NODELAY could not be set on Valkey's sockets ({error}), so WAIT may \
                  stall for 40 ms. Compare with --waive-update-limit."
             ),
         });
@@ -186,16 +191,37 @@ fn command(dir: &Path, address: SocketAddr, threads: u32) -> Result<Vec<String>>
 
 /// Valkey leaves Nagle's algorithm on for a replica's link to its primary, which holds back the
 /// acknowledgements that `WAIT` needs. A parent may borrow its child's sockets and turn it off.
-/// They also get Reno, as hotshard's sockets do, and a listener passes that on to its connections.
+/// They also get the options of hotshard's sockets, and a listener passes those on to its connections.
 fn tune_sockets(pid: u32) -> Result<()> {
+    for_each_socket(pid, |socket| {
+        hotshard_link::tune(&socket);
+        set_tcp_nodelay(&socket, true)
+    })
+}
+
+/// Gives Valkey's links the congestion control of hotshard's, each second until the result is dropped.
+fn tend_sockets(pids: Vec<u32>) -> mpsc::Sender<()> {
+    let (alive, ended) = mpsc::channel();
+    std::thread::spawn(move || {
+        while ended.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            for &pid in &pids {
+                // The report already says so if sockets cannot be borrowed.
+                _ = for_each_socket(pid, |socket| {
+                    Congestion::default().tend(socket, 0);
+                    Ok(())
+                });
+            }
+        }
+    });
+    alive
+}
+
+fn for_each_socket(pid: u32, act: impl Fn(OwnedFd) -> rustix::io::Result<()>) -> Result<()> {
     let child = pidfd_open(Pid::from_raw(pid as i32).context("no pid")?, PidfdFlags::empty())?;
     for descriptor in Process::new(pid as i32)?.fd()?.flatten() {
         if matches!(descriptor.target, FDTarget::Socket(_)) {
             match pidfd_getfd(&child, descriptor.fd, PidfdGetfdFlags::empty()) {
-                Ok(socket) => {
-                    set_tcp_nodelay(&socket, true)?;
-                    set_tcp_congestion(&socket, "reno")?;
-                }
+                Ok(socket) => act(socket)?,
                 Err(rustix::io::Errno::BADF) => {}
                 Err(error) => return Err(error.into()),
             }

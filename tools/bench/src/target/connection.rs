@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+use hotshard_link::{Congestion, clock};
 use rustix::event::{PollFd, PollFlags};
 
 use super::reply::{self, Reply};
@@ -39,6 +40,7 @@ pub enum Expected {
 pub struct Connection {
     /// `None` once it has failed.
     stream: Option<TcpStream>,
+    congestion: Congestion,
     gathered: Vec<u8>,
     sending: VecDeque<u8>,
     input: Vec<u8>,
@@ -56,7 +58,7 @@ pub struct Connection {
 impl Connection {
     pub fn open(address: &str, gather: Duration, confirms: bool) -> io::Result<Self> {
         let connect = |address: SocketAddr| {
-            let socket = hotshard_link::unpaced_socket(address)?;
+            let socket = hotshard_link::tuned_socket(address)?;
             socket.connect(&address.into()).map(|()| TcpStream::from(socket))
         };
         let mut stream = Err(io::ErrorKind::AddrNotAvailable.into());
@@ -68,6 +70,7 @@ impl Connection {
         stream.set_nonblocking(true)?;
         Ok(Self {
             stream: Some(stream),
+            congestion: Congestion::default(),
             gathered: Vec::new(),
             sending: VecDeque::new(),
             input: vec![0; INPUT_BYTES],
@@ -128,6 +131,7 @@ impl Connection {
         }
         while !self.sending.is_empty() {
             let stream = self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+            self.congestion.tend(&*stream, clock::boot_nanos());
             match stream.write(self.sending.as_slices().0) {
                 Ok(count) if count == self.sending.len() => self.sending.clear(),
                 Ok(count) => drop(self.sending.drain(..count)),
