@@ -8,9 +8,9 @@ use std::time::Duration;
 use std::{io, mem};
 
 use hotshard_format::time::Moment;
-use hotshard_link::{Connection, Datagrams, Input, LinkError, Ready, RouteId, Secret, clock};
+use hotshard_link::{Connection, Input, LinkError, Ready, Secret, clock};
 use hotshard_node::{LinkId, Node};
-use hotshard_wire::{Identity, Role};
+use hotshard_wire::Identity;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -22,14 +22,11 @@ use crate::shared::Shared;
 
 const LISTENER: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER: Token = Token(usize::MAX - 2);
-const DATAGRAMS: Token = Token(usize::MAX - 3);
 
 /// An inbound connection has between one and two of these to prove itself.
 const SWEEP: Duration = Duration::from_secs(1);
 /// Past this many inbound handshakes, a new one displaces the oldest.
 const MAX_STRANGERS: usize = 256;
-/// The most batches of datagrams to read in one turn, so that a flood starves nothing else.
-const DATAGRAM_READS: usize = 8;
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
 pub(crate) struct Links {
@@ -37,9 +34,6 @@ pub(crate) struct Links {
     registry: Registry,
     /// The port that peers reach a node at.
     listener: TcpListener,
-    datagrams: Datagrams<LinkId>,
-    /// The datagram socket may hold input that no later event will announce.
-    has_datagrams: bool,
     secret: Option<Secret>,
     resolver: Resolver,
     /// Keyed by token.
@@ -65,7 +59,6 @@ struct Link {
     id: Option<LinkId>,
     /// Kept by an outbound link until its handshake completes.
     dial: Option<Box<Dial>>,
-    route: Option<RouteId>,
     /// It is in the list of links to serve.
     is_ready: bool,
 }
@@ -88,12 +81,9 @@ impl Links {
         secret: Option<Secret>,
     ) -> io::Result<Self> {
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        let datagrams = Datagrams::bind(listener.local_addr()?, &registry, DATAGRAMS)?;
         Ok(Self {
             resolver: Resolver::new(waker),
             listener,
-            datagrams,
-            has_datagrams: false,
             shared,
             registry,
             secret,
@@ -111,11 +101,7 @@ impl Links {
 
     /// When [`Links::serve`] has something to do even without an event.
     pub fn due(&self) -> Moment {
-        if self.ready.is_empty() && self.ended.is_empty() && !self.has_datagrams {
-            self.next_sweep
-        } else {
-            Moment(0)
-        }
+        if self.ready.is_empty() && self.ended.is_empty() { self.next_sweep } else { Moment(0) }
     }
 
     /// Gives the node what has happened on its links.
@@ -123,7 +109,6 @@ impl Links {
         let mut knocked = false;
         for event in events {
             knocked |= event.token == LISTENER;
-            self.has_datagrams |= event.token == DATAGRAMS;
             if let Some(link) = self.links.get_mut(event.token.0) {
                 link.connection.note(event);
                 self.list(event.token.0);
@@ -132,11 +117,6 @@ impl Links {
         for _ in 0..self.ready.len() {
             let key = self.ready.pop_front().expect("it was counted");
             self.serve_one(key, node);
-            self.show_life(node);
-        }
-        // After the streams, since a datagram that overtakes a frame there is dropped.
-        if self.has_datagrams {
-            self.read_datagrams(node);
             self.show_life(node);
         }
 
@@ -196,7 +176,6 @@ impl Links {
         let now = clock::now();
         self.socket_time += now.moment - began;
         while let Some(input) = link.connection.receive()? {
-            let is_peer = matches!(input, Input::Established(remote) if remote.role == Role::Node);
             match (input, link.id) {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
                 (Input::Established(remote), Some(id)) => {
@@ -212,40 +191,8 @@ impl Links {
                 }
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
-            if is_peer && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
-            {
-                link.route = Some(self.datagrams.add(keys, remote, id));
-                node.allow_datagrams(id, Datagrams::<LinkId>::longest_body(mtu));
-            }
         }
         Ok(())
-    }
-
-    fn read_datagrams(&mut self, node: &mut Node) {
-        let datagrams = &mut self.datagrams;
-        for _ in 0..DATAGRAM_READS {
-            let began = Moment(clock::boot_nanos());
-            self.has_datagrams = datagrams.read();
-            let now = clock::now();
-            self.socket_time += now.moment - began;
-            datagrams.receive(|id, body| node.received_datagram(id, body, now));
-            if !self.has_datagrams {
-                break;
-            }
-        }
-    }
-
-    pub fn send_datagram(&mut self, id: LinkId, body: &[u8]) {
-        if let Some(route) = self.keys.get(&id).and_then(|&key| self.links[key].route) {
-            self.datagrams.send(route, body);
-        }
-    }
-
-    /// Sends the datagrams that have gathered.
-    pub fn flush(&mut self) {
-        let began = Moment(clock::boot_nanos());
-        self.datagrams.flush();
-        self.socket_time += Moment(clock::boot_nanos()) - began;
     }
 
     fn accept(&mut self, local: Identity, now: Moment) {
@@ -270,15 +217,12 @@ impl Links {
 
     fn insert(&mut self, mut connection: Connection) -> io::Result<usize> {
         connection.register(&self.registry, Token(self.links.vacant_key()))?;
-        let (id, dial, route, is_ready) = Default::default();
-        Ok(self.links.insert(Link { connection, id, dial, route, is_ready }))
+        let (id, dial, is_ready) = Default::default();
+        Ok(self.links.insert(Link { connection, id, dial, is_ready }))
     }
 
     fn remove(&mut self, key: usize) -> Link {
         let link = self.links.remove(key);
-        if let Some(route) = link.route {
-            self.datagrams.remove(route);
-        }
         match link.id {
             Some(id) => drop(self.keys.remove(&id)),
             None => self.strangers.retain(|(stranger, _)| *stranger != key),

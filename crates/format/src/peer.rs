@@ -42,12 +42,8 @@ pub struct Head {
 }
 
 impl Head {
-    /// The frame has no messages, and needs no confirmation. Any bytes after the head are padding.
+    /// The frame has no messages, and needs no confirmation.
     pub const BARE: u8 = 1;
-    /// A datagram has reached the sender since its last frame.
-    pub const GOT_DATAGRAM: u8 = 2;
-    /// The sender may have missed a datagram, and wants what it has not confirmed on the stream.
-    pub const MISSED: u8 = 4;
     /// The sender's callers are looking keys up, so bulk work must leave the pool and the processors time.
     pub const LOOKS_UP: u8 = 8;
 

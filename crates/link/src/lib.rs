@@ -5,8 +5,6 @@ pub mod buffers;
 pub mod clock;
 mod congestion;
 mod connection;
-#[cfg(feature = "datagrams")]
-mod datagrams;
 mod duty;
 mod heap;
 mod inbox;
@@ -20,8 +18,6 @@ mod spin;
 
 pub use congestion::{Congestion, tune, tuned_socket};
 pub use connection::{Connection, Input, LinkError};
-#[cfg(feature = "datagrams")]
-pub use datagrams::{Datagrams, RouteId};
 pub use duty::Duty;
 pub use heap::prefault_heap;
 pub use listen::{Exposed, ListenError, check_exposure, listen};

@@ -97,8 +97,6 @@ counters! {
     invalidations,
     /// Frames sent to peers
     peer_frames,
-    /// Frames sent to peers as datagrams
-    peer_datagrams,
     /// Frames sent to peers only to invalidate, confirm or renew copies
     coherence_frames,
     /// Frames sent to memory servers

@@ -49,19 +49,6 @@ pub enum Error {
     WrongSecret,
 }
 
-/// What only the two ends of one link can work out, for sealing datagrams beside it.
-pub struct LinkKeys {
-    pub side: Side,
-    /// The same at both ends, and not secret.
-    pub id: u64,
-    pub outgoing: [u8; 16],
-    pub incoming: [u8; 16],
-}
-
-/// What sets each use of the secret apart. The proofs have the numbers of their [`Side`]s.
-const FOR_KEYS: u8 = 2;
-const FOR_ID: u8 = 3;
-
 /// One end of a handshake. It has no socket: frames are passed in and appended to a buffer.
 pub struct Handshake {
     side: Side,
@@ -112,7 +99,7 @@ impl Handshake {
 
     fn check_proof(&self, remote: &Hello, body: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
         let prover = if self.side == Side::Dialer { Side::Acceptor } else { Side::Dialer };
-        let verdict = self.mac_of(prover as u8, remote).verify_slice(body);
+        let verdict = self.mac_of(prover, remote).verify_slice(body);
         if self.side == Side::Acceptor && verdict.is_err() {
             put_frame(&[], out);
         }
@@ -122,16 +109,6 @@ impl Handshake {
     fn padding_frames(&self, remote: &Hello) -> usize {
         let acceptor = if self.side == Side::Acceptor { &self.local } else { remote };
         if acceptor.identity.role == Role::MemoryServer { 0 } else { PADDING / MAX_BODY }
-    }
-
-    /// The link's keys, once the other end's hello has come.
-    pub fn keys(&self) -> Option<LinkKeys> {
-        let remote = self.remote.as_ref()?;
-        let [keys, id] =
-            [FOR_KEYS, FOR_ID].map(|purpose| self.mac_of(purpose, remote).finalize().into_bytes());
-        let (by_side, side) = (keys.as_chunks().0, self.side as usize);
-        let id = u64::from_le_bytes(*id.first_chunk()?);
-        Some(LinkKeys { side: self.side, id, outgoing: by_side[side], incoming: by_side[1 - side] })
     }
 
     fn receive_hello(&mut self, body: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
@@ -160,16 +137,16 @@ impl Handshake {
     }
 
     fn prove(&self, remote: &Hello, out: &mut Vec<u8>) {
-        put_frame(&self.mac_of(self.side as u8, remote).finalize().into_bytes(), out);
+        put_frame(&self.mac_of(self.side, remote).finalize().into_bytes(), out);
         (0..self.padding_frames(remote)).for_each(|_| put_frame(&[0; MAX_BODY], out));
     }
 
-    fn mac_of(&self, purpose: u8, remote: &Hello) -> Hmac<Sha256> {
+    fn mac_of(&self, prover: Side, remote: &Hello) -> Hmac<Sha256> {
         let (dialer, acceptor) = match self.side {
             Side::Dialer => (&self.local, remote),
             Side::Acceptor => (remote, &self.local),
         };
-        let mac = self.mac.clone().chain_update([purpose]);
+        let mac = self.mac.clone().chain_update([prover as u8]);
         mac.chain_update(dialer.encode()).chain_update(acceptor.encode())
     }
 }

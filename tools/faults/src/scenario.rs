@@ -145,9 +145,9 @@ pub enum Step {
     Starve(Targets),
     /// These nodes' clients expect service again from now on, although a fault has touched them.
     Expect(Targets),
-    /// Drops a share of the datagrams that these nodes get, and repeats a share of those that they
-    /// send. Their streams work, so their clients are still owed service.
-    SpoilDatagrams {
+    /// Drops a share of the packets between these processes, and repeats a share. Their clients are
+    /// still owed service.
+    Spoil {
         on: Targets,
         lose_percent: u8,
         repeat_percent: u8,

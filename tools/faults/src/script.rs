@@ -101,10 +101,10 @@ impl Script {
                 self.end_impairments(|node| ids.contains(&(Role::Node, node)));
                 Ok(())
             }
-            Step::SpoilDatagrams { on, lose_percent, repeat_percent } => {
+            Step::Spoil { on, lose_percent, repeat_percent } => {
                 let ids = self.stage.pick(on, &[], &mut self.rng)?;
-                self.note(format!("spoilt the datagrams of {}", names(&ids)));
-                self.stage.spoil_datagrams(&ids, *lose_percent, *repeat_percent)
+                self.note(format!("spoilt the packets between {}", names(&ids)));
+                self.stage.spoil(&ids, *lose_percent, *repeat_percent)
             }
             Step::SaveDisk(targets) => self.on_disks(targets, "saved", Stage::save_disk),
             Step::RestoreDisk(targets) => self.on_disks(targets, "restored", Stage::restore_disk),

@@ -10,15 +10,12 @@ use hotshard_node::Tuning;
 use crate::dice::{Dice, MICRO, MILLI, Nanos, SECOND};
 use crate::host::Host;
 use crate::network::{MEGABIT, Network, Rates};
-use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
+use crate::plan::{Fault, Load, Plan, Setup, Who};
 use crate::report::{Check, Failure};
 use crate::scenes::befall;
 use crate::swarm::Theme;
 use crate::traffic::{Bidder, Loader};
 use crate::world::World;
-
-/// The room that a datagram's headers take.
-const DATAGRAM_HEADERS: usize = 80;
 
 /// What the links are like, and who uses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -135,7 +132,6 @@ impl Plan {
 
 fn calm(nodes: usize, servers: usize, network: Network, seed: u64) -> Plan {
     let Plan { setup, load, .. } = Plan::themed(Theme::Calm, seed);
-    let longest = network.mtu as usize - DATAGRAM_HEADERS;
     let setup = Setup {
         nodes,
         servers,
@@ -155,7 +151,6 @@ fn calm(nodes: usize, servers: usize, network: Network, seed: u64) -> Plan {
         reaction: 50 * MICRO,
         cost: 5 * MICRO,
         work: MICRO,
-        datagrams: Some(Datagrams { longest, loss_percent: 0, stray_percent: 0 }),
         wide_batches: false,
         ..setup
     };

@@ -60,7 +60,7 @@ impl World {
                 control.received(link, postcard::from_bytes(&body).expect("a node's message"), now);
             }
             Packet::Closed => control.ended(link, now),
-            Packet::Welcome(_) | Packet::Datagram(_) => {
+            Packet::Welcome(_) => {
                 unreachable!("a coordinator got {packet:?}")
             }
         }

@@ -21,8 +21,6 @@ pub struct Faults {
     pub leaving: [bool; MOST_NODES],
     /// The one memory server that may be draining, and since when.
     pub server_drain: Option<(ServerId, Nanos)>,
-    /// Senders and receivers between which datagrams are dropped, and until when.
-    pub blocks: Vec<(Hosts, Hosts, Nanos)>,
     /// The parts that are or were slow, each with when that began.
     pub slow: Vec<(Host, Nanos, Slowness)>,
     /// The slow nodes that have shards.
@@ -158,9 +156,6 @@ impl World {
                 island
                     .iter()
                     .for_each(|it| self.cut(it, Hosts::ALL.without(island), Way::Both, span));
-            }
-            (Fault::Block { others, way, span }, _) => {
-                self.block_datagrams(host, others, way, span)
             }
             (Fault::StepWall { millis }, _) => {
                 self.clocks[host.index()].wall_error_millis += millis;

@@ -12,7 +12,6 @@ mod coordinator;
 mod cues;
 mod cuts;
 mod damage;
-mod datagrams;
 mod dice;
 mod excuses;
 mod faults;
@@ -57,8 +56,7 @@ pub use figures::{Figures, Outcomes, Request};
 pub use host::{Host, Hosts};
 pub use network::{MEGABIT, Network, Rates};
 pub use plan::{
-    Cue, Datagrams, Fault, Flips, Gaps, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which,
-    Who,
+    Cue, Fault, Flips, Gaps, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which, Who,
 };
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;

@@ -26,8 +26,6 @@ pub enum Packet {
     /// The acceptor's half.
     Welcome(Identity),
     Frame(Vec<u8>),
-    /// It travels beside the stream.
-    Datagram(Vec<u8>),
     Closed,
 }
 
@@ -36,7 +34,7 @@ impl Packet {
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Hello(_) | Self::Welcome(_) => handshake::PADDING as u64,
-            Self::Frame(body) | Self::Datagram(body) => (frame::PREFIX + body.len()) as u64,
+            Self::Frame(body) => (frame::PREFIX + body.len()) as u64,
             Self::Closed => 1,
         }
     }

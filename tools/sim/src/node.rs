@@ -8,7 +8,7 @@ use hotshard_format::time::Now;
 use hotshard_map::Counters;
 use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Phase, Ticket};
 use hotshard_wire::{Identity, Role, frame};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::{COORDINATORS, Host};
@@ -26,7 +26,6 @@ pub enum Output {
     Dial(LinkId, Host, Identity),
     Close(LinkId),
     Frame(LinkId, Vec<u8>),
-    Datagram(LinkId, Vec<u8>),
     Complete(Ticket, Done),
 }
 
@@ -49,10 +48,6 @@ impl Io for Outputs {
         }
     }
 
-    fn send_datagram(&mut self, link: LinkId, body: &[u8]) {
-        self.0.push_back(Output::Datagram(link, body.into()));
-    }
-
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
     }
@@ -71,8 +66,6 @@ pub struct NodeProcess {
     unsent: Outputs,
     sockets: FxHashMap<LinkId, SocketId>,
     links: FxHashMap<usize, LinkId>,
-    /// The links that can have datagrams.
-    routes: FxHashSet<LinkId>,
     /// Its counters before the present turn.
     pub counted: Counters,
 }
@@ -99,7 +92,6 @@ impl NodeProcess {
     }
 
     fn unbind(&mut self, link: LinkId) -> Option<SocketId> {
-        self.routes.remove(&link);
         self.sockets.remove(&link).inspect(|socket| _ = self.links.remove(&socket.0))
     }
 }
@@ -131,7 +123,6 @@ impl World {
             unsent: Outputs::default(),
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
-            routes: FxHashSet::default(),
             counted: Counters::default(),
         }));
     }
@@ -204,31 +195,19 @@ impl World {
                 match process.node.accepted(remote, now) {
                     Some(link) => {
                         process.bind(link, socket);
-                        self.add_route(process, link, remote);
                     }
                     None => self.close(socket, 0),
                 }
             }
             (Packet::Welcome(remote), Some(link)) => {
                 process.node.connected(link, remote, now);
-                self.add_route(process, link, remote);
-            }
-            (Packet::Datagram(body), Some(link)) if process.routes.contains(&link) => {
-                process.node.received_datagram(link, &body, now);
             }
             (Packet::Frame(body), Some(link)) => process.node.received(link, &body, now),
             (Packet::Closed, Some(link)) => {
                 process.unbind(link);
                 process.node.closed(link, now);
             }
-            (Packet::Datagram(_), _) | (_, None) => {}
-        }
-    }
-
-    fn add_route(&self, process: &mut NodeProcess, link: LinkId, remote: Identity) {
-        if let Some(path) = self.setup.datagrams.filter(|_| remote.role == Role::Node) {
-            process.routes.insert(link);
-            process.node.allow_datagrams(link, path.longest);
+            (_, None) => {}
         }
     }
 
@@ -256,11 +235,6 @@ impl World {
                 Some(Output::Frame(link, body)) => {
                     if let Some(socket) = process.socket(link) {
                         self.send(socket, Packet::Frame(body));
-                    }
-                }
-                Some(Output::Datagram(link, body)) => {
-                    if let Some(socket) = process.socket(link) {
-                        self.send_datagram(socket, body);
                     }
                 }
                 Some(Output::Complete(ticket, done)) => self.job_ended(ticket, done),

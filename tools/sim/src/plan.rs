@@ -57,8 +57,6 @@ pub struct Setup {
     pub work: Nanos,
     /// The bytes a second that a memory server's network carries each way, if there is a limit.
     pub bandwidth: Option<u64>,
-    /// Without them, all frames between nodes go on streams.
-    pub datagrams: Option<Datagrams>,
     /// Whether a few batches have many keys.
     pub wide_batches: bool,
     pub drift: bool,
@@ -75,15 +73,6 @@ pub struct Setup {
 pub enum Gaps {
     Allowed,
     Forbidden,
-}
-
-/// What the paths between nodes do to datagrams at all times. None of it excuses an error.
-#[derive(Clone, Copy, Debug)]
-pub struct Datagrams {
-    pub longest: usize,
-    pub loss_percent: u64,
-    /// The share that is repeated, and the share that comes late.
-    pub stray_percent: u64,
 }
 
 impl Setup {
@@ -300,13 +289,7 @@ pub enum Fault {
     },
     /// It and all servers of a circle are cut off from the rest, so that no word can refuse its reads.
     Maroon(Nanos),
-    /// Its datagrams are dropped, while its streams work.
-    Block {
-        others: Hosts,
-        way: Way,
-        span: Nanos,
-    },
-    /// Its open streams stall, and then deliver even if the sender has long closed them. Datagrams pass.
+    /// Its open streams stall, and then deliver even if the sender has long closed them.
     Hold {
         others: Hosts,
         way: Way,

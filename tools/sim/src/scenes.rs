@@ -11,7 +11,6 @@ pub type Story = fn(&mut Author, Nanos) -> Vec<Scene>;
 /// The stories that any theme may draw. A change here changes the plan of every seed.
 pub const COMMON: &[Story] = &[
     ambush,
-    blocked_datagrams,
     burst,
     clock_step,
     coordinator_fault,
@@ -200,18 +199,10 @@ pub fn link_fault(a: &mut Author, at: Nanos) -> Vec<Scene> {
     vec![befall(at, a.anyone(), a.link_fault())]
 }
 
-pub fn blocked_datagrams(a: &mut Author, at: Nanos) -> Vec<Scene> {
-    let fault = Fault::Block { others: Hosts::NODES, way: a.way(), span: a.any_span() };
-    vec![befall(at, Who::AnyNode, a.burst()), befall(at + WARMING / 2, Who::Owner, fault)]
-}
-
-/// An owner with copies out loses a few datagrams, while the streams that would mend that stall.
+/// The streams of an owner with copies out stall, just as it invalidates one.
 pub fn stalled_streams(a: &mut Author, at: Nanos) -> Vec<Scene> {
     let (others, span) = (Hosts::NODES, a.any_span());
-    let acts = vec![
-        (0, Who::Subject, Fault::Hold { others, way: a.way(), span }),
-        (0, Who::Subject, Fault::Block { others, way: Way::Out, span: a.moment() }),
-    ];
+    let acts = vec![(0, Who::Subject, Fault::Hold { others, way: a.way(), span })];
     vec![befall(at, Who::AnyNode, a.burst()), a.on(at, Cue::Invalidate, acts)]
 }
 

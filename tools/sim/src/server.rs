@@ -105,7 +105,7 @@ impl World {
                 self.send(socket, Packet::Frame(reply));
             }
             Packet::Closed => server.detach(socket),
-            Packet::Welcome(_) | Packet::Datagram(_) => unreachable!("a server got {packet:?}"),
+            Packet::Welcome(_) => unreachable!("a server got {packet:?}"),
         }
     }
 

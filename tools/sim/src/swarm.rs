@@ -11,7 +11,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
 use crate::host::{COORDINATORS, Host, MOST_NODES, MOST_SERVERS};
-use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
+use crate::plan::{Fault, Load, Plan, Setup, Who};
 use crate::scenes::{self, Author, Story};
 use crate::slowness::{Course, Slowness};
 
@@ -74,7 +74,7 @@ impl Theme {
         let own: &[Story] = match self {
             Self::Calm if dice.percent(30) => return vec![reshape, flood, damage],
             Self::Calm => {
-                return vec![reshape, reshape, burst, flood, drain, election, blocked_datagrams];
+                return vec![reshape, reshape, burst, flood, drain, election];
             }
             Self::Promise | Self::Cuts => return vec![reshape, burst],
             Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
@@ -224,7 +224,6 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         cost: dice.spread(MICRO, 500 * MICRO),
         work: if dice.percent(20) { dice.spread(MICRO, 10 * MICRO) } else { 0 },
         bandwidth: None,
-        datagrams: dice.percent(80).then(|| datagrams(dice)),
         wide_batches: dice.percent(50),
         drift: dice.percent(60),
         old_servers: 0,
@@ -256,14 +255,6 @@ fn large(usual: Setup, dice: &mut Dice) -> Setup {
         policy: Policy::Planner,
         cost: dice.spread(100 * MICRO, 1000 * MICRO),
         ..usual
-    }
-}
-
-fn datagrams(dice: &mut Dice) -> Datagrams {
-    Datagrams {
-        longest: dice.pick(&[120, 400, 1420, 1420, 1420, 16_304]),
-        loss_percent: dice.pick(&[0, 0, 1, 5, 30]),
-        stray_percent: dice.pick(&[0, 0, 1, 10]),
     }
 }
 

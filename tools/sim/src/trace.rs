@@ -84,7 +84,6 @@ impl World {
                 message => format!("{message:?}"),
             },
             (Packet::Frame(body), Host::Node(_), _) => peer_frame(body),
-            (Packet::Datagram(body), ..) => format!("datagram {}", peer_frame(body)),
             (Packet::Frame(body), ..) => format!("{} bytes", body.len()),
             _ => format!("{packet:?}"),
         };

@@ -25,7 +25,6 @@ use crate::workload::{Rush, Workload};
 
 pub enum Event {
     Arrival(SocketId),
-    Datagram(SocketId, Vec<u8>),
     /// A packet comes to its receiver's port, and has passed it.
     AtPort(Parcel),
     Parcel(Parcel),
@@ -185,7 +184,6 @@ impl World {
     fn dispatch(&mut self, event: Event) {
         match event {
             Event::Arrival(socket) => self.arrive(socket),
-            Event::Datagram(socket, body) => self.datagram_arrives(socket, body),
             Event::AtPort(parcel) => self.parcel_reaches_port(parcel),
             Event::Parcel(parcel) => self.parcel_arrives(parcel),
             Event::Retransmit(socket) => self.retransmit(socket),

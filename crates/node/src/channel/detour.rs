@@ -4,7 +4,7 @@
 //! by such a *relay*, or misses the caller too, copies its stream through that relay. So a peer that is dead,
 //! paused or swamped costs only calls. The link itself is dialled, watched and reported all the while.
 //!
-//! Relayed frames may be repeated or late, which a session expects of datagrams anyway. They may be lost too, so
+//! Relayed frames may be repeated or late, and the session drops those. They may be lost too, so
 //! an end that gets no confirmations sends its frames again, through the relay by which it hears the other.
 
 use std::time::Duration;

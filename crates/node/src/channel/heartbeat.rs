@@ -99,7 +99,7 @@ mod tests {
                 );
             }
             if session.beat(Watch { dials, is_idle: millis < idle_until, members: 400 }, now) {
-                session.flush(Terms { now, ..Terms::default() }, |_, _| pings += 1);
+                session.flush(Terms { now, ..Terms::default() }, |_| pings += 1);
             }
             session.is_suspect(now)
         });

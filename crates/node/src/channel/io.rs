@@ -21,13 +21,6 @@ pub trait Io {
     /// driver keeps what the socket does not take; the node bounds how much that can be.
     fn send(&mut self, link: LinkId, frames: &[u8]);
 
-    /// Sends one frame's body as a datagram, on a link that the driver has said can have them. It may
-    /// be lost, repeated, or overtaken by anything.
-    fn send_datagram(&mut self, link: LinkId, body: &[u8]);
-
-    /// Says that no more datagrams follow for now, so that a driver can send them in one call.
-    fn flush_datagrams(&mut self) {}
-
     /// Ends a job. Every job ends exactly once.
     fn complete(&mut self, ticket: Ticket, done: Done);
 }

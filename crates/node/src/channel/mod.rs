@@ -5,8 +5,8 @@
 //!
 //! To a member ([`peers`]):
 //!
-//! - Messages arrive in order and exactly once, whatever links break or datagrams are lost, until one
-//!   of the two is evicted.
+//! - Messages arrive in order and exactly once, whatever links break, until one of
+//!   the two is evicted.
 //! - A confirmation means that the member has acted on every message up to it.
 //!
 //! To a memory server ([`pool`]):
@@ -20,11 +20,10 @@
 //!   under an earlier one can still run.
 //!
 //! The [`scheduler`] alone says when anything leaves, and no promise depends on it. In turn the driver
-//! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
+//! owes the channel what [`io::Io`] says: ordered streams.
 
 mod agenda;
 pub mod coordinators;
-mod datagram_path;
 mod detour;
 pub mod dial;
 mod heartbeat;

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::channel::agenda::{Agenda, Times};
 use crate::channel::dial::Links;
 use crate::channel::heartbeat::Watch;
-use crate::channel::session::{CONFIRM, Peer, Session, Terms, Way};
+use crate::channel::session::{CONFIRM, Peer, Session, Terms};
 use crate::pace::Every;
 use crate::{Io, LinkId};
 
@@ -276,7 +276,7 @@ impl Peers {
         if let Some(session) = self.session(self.me)
             && session.due(Duration::ZERO) <= terms.now
         {
-            session.flush(terms, |_, bytes| frames.extend_from_slice(bytes));
+            session.flush(terms, |bytes| frames.extend_from_slice(bytes));
         }
     }
 
@@ -338,30 +338,22 @@ impl Peers {
             self.agenda.set(seat.index(), session.as_deref().map_or(Times::NONE, times_on_link));
             session.into_iter().for_each(|session| session.is_touched = false);
         }
-        let (first, frames) = (self.me.seat.index(), counters.peer_frames);
+        let first = self.me.seat.index();
         while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now) {
             let session = self.by_seat[seat].as_mut().expect("only sessions are on the agenda");
             let (peer, link, via) = (session.peer, session.dial.open(), session.detour.via);
             let mut around = Vec::new();
             let for_copies = session.is_for_copies();
-            session.flush(terms, |way, bytes| {
+            session.flush(terms, |bytes| {
                 counters.peer_frames += 1;
                 counters.coherence_frames += u64::from(for_copies);
-                counters.peer_datagrams += u64::from(way == Way::Datagram);
-                match (link, way) {
-                    (Some(link), Way::Datagram) => io.send_datagram(link, bytes),
-                    (Some(link), _) => io.send(link, bytes),
-                    (None, _) => {}
-                }
+                link.into_iter().for_each(|link| io.send(link, bytes));
                 around.extend(via.map(|_| bytes.to_vec()));
             });
             self.agenda.set(seat, session.times());
             if let Some(via) = via {
                 self.send_around(peer, via, &around, terms.now);
             }
-        }
-        if counters.peer_frames > frames {
-            io.flush_datagrams();
         }
         let earliest = self.agenda.earliest();
         Outlook { due: earliest.due(terms.patience), asked_at: earliest.asked_at }

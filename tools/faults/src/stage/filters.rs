@@ -11,20 +11,23 @@ pub fn prepare(network: &Network, host: usize) -> Result<()> {
 
 /// Drops packets as they arrive, so that their senders learn nothing.
 pub fn deafen(network: &Network, host: usize, to: &[usize], longest: u16) -> Result<()> {
-    let senders: Vec<_> = to.iter().map(|sender| Network::address(*sender).to_string()).collect();
-    let packets = format!("ip saddr {{ {} }} meta length > {longest}", senders.join(","));
+    let packets = format!("ip saddr {} meta length > {longest}", set(to));
     network.run(host, &format!("nft add rule ip cuts input {packets} drop"))
 }
 
-/// Drops a share of the datagrams that reach a host, and sends a share of its own twice.
-pub fn spoil_datagrams(network: &Network, host: usize, lose: u8, repeat: u8) -> Result<()> {
-    let rules = [("input", lose, "drop"), ("output", repeat, "dup to ip daddr")];
-    rules.into_iter().filter(|(_, percent, _)| *percent > 0).try_for_each(
-        |(chain, percent, verdict)| {
-            let share = format!("meta l4proto udp numgen random mod 100 <= {}", percent - 1);
-            network.run(host, &format!("nft add rule ip cuts {chain} {share} {verdict}"))
-        },
-    )
+/// Drops a share of the packets that a host gets from `others`, and sends them a share of its own twice.
+pub fn spoil(network: &Network, host: usize, others: &[usize], lose: u8, repeat: u8) -> Result<()> {
+    let rules = [("input", "saddr", lose, "drop"), ("output", "daddr", repeat, "dup to ip daddr")];
+    for (chain, end, percent, verdict) in rules.into_iter().filter(|rule| rule.2 > 0) {
+        let share = format!("ip {end} {} numgen random mod 100 <= {}", set(others), percent - 1);
+        network.run(host, &format!("nft add rule ip cuts {chain} {share} {verdict}"))?;
+    }
+    Ok(())
+}
+
+fn set(hosts: &[usize]) -> String {
+    let addresses = Vec::from_iter(hosts.iter().map(|host| Network::address(*host).to_string()));
+    format!("{{ {} }}", addresses.join(","))
 }
 
 pub fn clear(network: &Network, host: usize) -> Result<()> {

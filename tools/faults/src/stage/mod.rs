@@ -206,9 +206,9 @@ impl Stage {
         Ok(())
     }
 
-    pub fn spoil_datagrams(&mut self, ids: &[Id], lose: u8, repeat: u8) -> Result<()> {
+    pub fn spoil(&mut self, ids: &[Id], lose: u8, repeat: u8) -> Result<()> {
         for host in self.hosts(ids) {
-            filters::spoil_datagrams(self.network()?, host, lose, repeat)?;
+            filters::spoil(self.network()?, host, &self.hosts(ids), lose, repeat)?;
             self.deaf.insert(host);
         }
         Ok(())

@@ -19,7 +19,7 @@ const POLL: Duration = Duration::from_millis(250);
 const TOTALS: [&str; 4] = ["moves", "segments_repaired", "segments_cleaned", "pool_bytes"];
 /// Each figure is the time for which a count in the status was not zero.
 const STATES: [(&str, &str); 2] = [("stale_ms", "shards_stale"), ("short_ms", "under_replicated")];
-const COUNTERS: [&str; 13] = [
+const COUNTERS: [&str; 12] = [
     "catch_ups",
     "lookups_local",
     "lookups_direct",
@@ -31,7 +31,6 @@ const COUNTERS: [&str; 13] = [
     "expirations",
     "hedges",
     "lookups_shed",
-    "peer_datagrams",
     "peer_frames",
 ];
 

@@ -89,12 +89,7 @@ impl Network {
 pub struct Parcel {
     to: SocketId,
     bytes: u64,
-    cargo: Cargo,
-}
-
-enum Cargo {
-    Tcp(tcp::Header),
-    Datagram(Vec<u8>),
+    header: tcp::Header,
 }
 
 #[derive(Clone, Copy)]
@@ -172,17 +167,13 @@ impl World {
         Some(path.last_arrival)
     }
 
-    fn post(&mut self, from: SocketId, payload: u64, cargo: Cargo) {
-        let parcel = Parcel { to: from.other_end(), bytes: HEADERS + payload, cargo };
+    fn post(&mut self, from: SocketId, payload: u64, header: tcp::Header) {
+        let parcel = Parcel { to: from.other_end(), bytes: HEADERS + payload, header };
         if let Some(due) =
             self.cross(self.net.remote(parcel.to), self.net.remote(from), parcel.bytes)
         {
             self.queue.at(due, Event::AtPort(parcel));
         }
-    }
-
-    pub(crate) fn post_datagram(&mut self, from: SocketId, body: Vec<u8>) {
-        self.post(from, body.len() as u64, Cargo::Datagram(body));
     }
 
     pub(crate) fn parcel_reaches_port(&mut self, parcel: Parcel) {
@@ -192,11 +183,8 @@ impl World {
         }
     }
 
-    pub(crate) fn parcel_arrives(&mut self, Parcel { to, cargo, .. }: Parcel) {
-        match cargo {
-            Cargo::Tcp(header) => self.segment_arrives(to, header),
-            Cargo::Datagram(body) => self.datagram_arrives(to, body),
-        }
+    pub(crate) fn parcel_arrives(&mut self, Parcel { to, header, .. }: Parcel) {
+        self.segment_arrives(to, header);
     }
 
     /// The delay of a message whose link is only modelled, as the coordinators' are. It meets jitter and loss.

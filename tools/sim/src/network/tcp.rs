@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Cargo, HEADERS};
+use super::HEADERS;
 use crate::dice::{MILLI, Nanos, SECOND};
 use crate::net::{Packet, SocketId};
 use crate::world::{Event, World};
@@ -268,14 +268,14 @@ impl World {
         let header =
             Header { acknowledges: now, segment: Some((tcp.first + place as u64, tcp.last)) };
         let bytes = segment.bytes;
-        self.post(from, bytes, Cargo::Tcp(header));
+        self.post(from, bytes, header);
     }
 
     pub(super) fn segment_arrives(&mut self, at: SocketId, header: Header) {
         let now = self.now();
         if let Some((number, sending)) = header.segment {
             self.net.socket(at.other_end()).tcp.receive(number, sending, now);
-            self.post(at, 0, Cargo::Tcp(Header { acknowledges: now, segment: None }));
+            self.post(at, 0, Header { acknowledges: now, segment: None });
         }
         self.net.socket(at).tcp.acknowledge(header.acknowledges, now);
         self.send_segments(at);

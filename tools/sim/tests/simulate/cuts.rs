@@ -62,7 +62,6 @@ fn one_cut_link_costs_no_caller_an_error_however_long_it_lasts() {
     let tally = assert_passes(36, |seed| {
         let mut plan = plan(seed);
         (plan.setup.shards, plan.load.span, plan.load.hurried_percent) = (6, 5 * SECOND, 0);
-        plan.setup.datagrams = Plan::random(seed).setup.datagrams;
         let way = [Way::Both, Way::Out, Way::In][seed as usize / 3 % 3];
         let fault = cut(nodes(&[1]), way, [300, 700, 1200, 3000][seed as usize / 9]);
         plan.scenes = vec![at(1000, Who::Host(Host::Node(0)), &[(0, Who::Subject, fault)])];

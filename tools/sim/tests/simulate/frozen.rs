@@ -428,17 +428,18 @@ fn a_frozen_direct_reader_answers_nothing_stale() {
     assert_reaches(&["lookups_direct", "rejoins"], 6, frozen_direct_reader);
 }
 
-/// An invalidation is lost as a datagram, and the stream that would repeat it stalls.
+/// An owner reaches a reader only through a relay, whose links break now and then. An invalidation is lost
+/// with them, and later frames come before it is sent again.
 pub fn lost_invalidation(seed: u64) -> Plan {
     let mut plan = plan(seed);
-    plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
-    plan.load = Load { keys: 4, rate: 4000, write_percent: 1, span: SECOND, ..plan.load };
-    let (others, way) = (Hosts::NODES, Way::Out);
-    let acts = [
-        (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
-        (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
-    ];
-    plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
+    plan.setup.shards = 3;
+    plan.load = Load { keys: 4, rate: 4000, write_percent: 2, span: 2 * SECOND, ..plan.load };
+    let [owner, reader, relay] = [0, 1, 2].map(Host::Node);
+    let apart = cut(Hosts::only(reader), Way::Both, 2000);
+    let broken = Fault::Break { others: Hosts::only(reader), far_end: false, lag: 3 * MILLI };
+    plan.scenes = vec![at(100, Who::Host(owner), &[(0, Who::Subject, apart)])];
+    let breaks = [(0, Who::Host(relay), broken)];
+    plan.scenes.extend([600, 1100, 1600].map(|millis| on(millis, Cue::Invalidate, &breaks)));
     plan
 }
 

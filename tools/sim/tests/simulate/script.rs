@@ -37,7 +37,6 @@ pub fn plan(seed: u64) -> Plan {
         cost: MICRO,
         work: 0,
         bandwidth: None,
-        datagrams: None,
         wide_batches: false,
         drift: false,
         old_servers: 0,

@@ -1,10 +1,8 @@
 //! The ordered, reliable flow of messages between two incarnations.
 //!
-//! Frames are numbered, and each is kept until it is confirmed. A short one may leave as a datagram.
-//! The link's stream always carries *every* kept frame that it has not carried yet, so it has no
-//! gaps, and one write to it mends any loss. A frame that comes out of order is dropped. So neither
-//! a lost datagram nor a broken link loses or repeats a message. A session ends only when one side is
-//! evicted.
+//! Frames are numbered, and each is kept until it is confirmed. A new link or a detour carries every kept
+//! frame again, and a frame that comes twice or out of order is dropped. So a broken link neither loses
+//! nor repeats a message. A session ends only when one side is evicted.
 
 #[cfg(test)]
 mod tests;
@@ -20,7 +18,6 @@ use hotshard_wire::frame;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel::agenda::Times;
-use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::detour::Detour;
 use crate::channel::dial::Dial;
 use crate::channel::heartbeat::Heartbeat;
@@ -31,6 +28,8 @@ use crate::channel::transit::Transit;
 pub const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
 const FRAME_BYTES: usize = 256 << 10;
+/// Copying frames of this length in all costs less than a system call for each.
+const JOINED_BYTES: usize = 64 << 10;
 /// The age and the size of the unconfirmed frames at which a peer is swamped.
 const SWAMPED: (Duration, usize) = (Duration::from_millis(100), 256 << 10);
 /// The age or the size of the unconfirmed frames at which a peer is sent only short values.
@@ -45,11 +44,10 @@ pub struct Peer {
     pub incarnation: Incarnation,
 }
 
-/// The ways that a frame can travel. On the stream it has its length before it.
+/// The ways that a frame can come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     Stream,
-    Datagram,
     /// A copy of the stream, which has taken a [`Detour`].
     Relay,
 }
@@ -91,13 +89,12 @@ pub struct Session {
     pub(super) is_touched: bool,
     pub leases: ReadLeases,
     pub transit: Transit,
-    /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
+    /// The frame being filled; empty if it has no message.
     open: Vec<u8>,
-    full: usize,
     /// Ended frames that are not confirmed. The first has the number `confirmed + 1`.
     kept: VecDeque<Kept>,
     kept_bytes: usize,
-    /// How many of `kept` have left either way, and how many the present stream has carried.
+    /// How many of `kept` have left, and how many the present stream has carried.
     sent: usize,
     streamed: usize,
     spare: Vec<Vec<u8>>,
@@ -110,12 +107,8 @@ pub struct Session {
     /// The shortest round trip of such a frame, and the last one with the time at which it ended.
     least_round_trip: Option<Duration>,
     last_round_trip: (Duration, Moment),
-    /// When a frame was last found missing, either way. Those sent before were held up by that.
-    missed_at: Moment,
-    path: DatagramPath,
-    /// When a frame must leave, with messages or without; and when a datagram counts as lost.
+    /// When a frame must leave, with messages or without.
     due: Moment,
-    lost_at: Moment,
     next: Next,
     pub last_sent: Moment,
     pub(super) heartbeat: Heartbeat,
@@ -126,12 +119,8 @@ pub struct Session {
 /// What is known of the next frame.
 #[derive(Debug, Default)]
 struct Next {
-    flags: u8,
     /// It has a patient message in it, or a confirmation that a write waits for.
     patient: bool,
-    on_stream: bool,
-    /// It confirms a frame that the peer has streamed, and so will not send again.
-    confirms_stream: bool,
     /// It has a request or a reply in it; it serves copies.
     has_traffic: bool,
     for_copies: bool,
@@ -139,9 +128,8 @@ struct Next {
 
 impl Session {
     pub fn new(peer: Peer, now: Moment) -> Self {
-        let (due, lost_at) = (Moment::NEVER, Moment::NEVER);
         let leases = ReadLeases::new(now);
-        Self { peer, full: FRAME_BYTES, due, lost_at, last_heard: now, leases, ..Self::default() }
+        Self { peer, due: Moment::NEVER, last_heard: now, leases, ..Self::default() }
     }
 
     /// The number of the frame that the next message is likely to go into, or else of the one before.
@@ -205,9 +193,9 @@ impl Session {
         self.due = Moment::default();
     }
 
-    /// Sends a frame on the stream that the peer must confirm, which shows whether the link works.
+    /// Sends a frame that the peer must confirm, which shows whether the link works.
     pub fn ping(&mut self, now: Moment) {
-        (self.due, self.next.on_stream) = (now, true);
+        self.due = now;
         self.begin();
     }
 
@@ -220,7 +208,7 @@ impl Session {
     #[inline]
     pub(super) fn times(&self) -> Times {
         Times {
-            due: self.due.min(self.lost_at),
+            due: self.due,
             quiet_since: if self.next.patient { self.last_sent } else { Moment::NEVER },
             asked_at: self.awaits_answers_since(),
         }
@@ -234,10 +222,9 @@ impl Session {
     #[inline(always)]
     fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         self.begin();
-        let start = self.open.len();
         encode(&mut self.open);
-        if self.open.len() > self.full {
-            self.overflow(start);
+        if self.open.len() > FRAME_BYTES {
+            self.end_plain();
         }
     }
 
@@ -248,24 +235,8 @@ impl Session {
         }
     }
 
-    /// The message from `start` on has filled the open frame. It begins the next one if both can then
-    /// be datagrams.
-    #[cold]
-    fn overflow(&mut self, start: usize) {
-        let fits = BODY_AT + self.open.len() - start <= self.full;
-        if self.full == FRAME_BYTES {
-            self.end_plain();
-        } else if fits && self.kept.len() - self.sent + 1 < BURST {
-            let message = self.open.split_off(start);
-            self.end_plain();
-            self.begin();
-            self.open.extend(message);
-        } else {
-            self.full = FRAME_BYTES;
-        }
-    }
-
     /// Ends the open frame with a head that has no news of leases.
+    #[cold]
     fn end_plain(&mut self) {
         self.end(Head { confirmed: self.received.into(), ..Head::default() });
     }
@@ -283,19 +254,12 @@ impl Session {
         });
     }
 
-    /// Gives `send` every frame that has not left, the open one included, and any that were lost.
-    pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(Way, &[u8])) {
-        let mut next = std::mem::take(&mut self.next);
-        if terms.now >= self.lost_at {
-            // It may be the confirmation that was lost, with the answers.
-            (next.on_stream, next.flags) = (true, next.flags | Head::MISSED);
-            self.path.timed_out();
-            self.missed_at = terms.now;
-        }
-        let head = self.head(terms, next.flags);
+    /// Gives `send` every frame that the present link has not carried, the open one included.
+    pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(&[u8])) {
+        self.next = Next::default();
+        let head = self.head(terms);
         let mut bare = [0; BODY_AT];
         let bare = if self.open.is_empty() {
-            next.on_stream |= next.confirms_stream;
             self.bare_frame(head, &mut bare);
             Some(&bare[..])
         } else {
@@ -310,29 +274,14 @@ impl Session {
             let Head { number, confirmed, flags, .. } = *early;
             *early = Head { number, confirmed, flags, ..head };
         }
-        let is_direct = self.detour.via.is_none();
-        if is_direct && !next.on_stream && self.fits_datagrams() {
-            let frames = self.kept.range(self.sent..).map(|kept| &kept.bytes[..]).chain(bare);
-            frames.for_each(|frame| send(Way::Datagram, &frame[frame::PREFIX..]));
-        } else {
-            self.stream(bare, &mut send);
-        }
-        if is_direct && let Some(length) = self.path.probe_due(terms.now) {
-            let mut probe = vec![0; frame::PREFIX + length];
-            Self::write_head(Head { flags: Head::BARE, ..Head::default() }, &mut probe);
-            send(Way::Datagram, &probe[frame::PREFIX..]);
-        }
+        self.stream(bare, &mut send);
         (self.sent, self.due, self.last_sent) = (self.kept.len(), Moment::NEVER, terms.now);
-        self.full = self.path.room().map_or(FRAME_BYTES, |room| frame::PREFIX + room);
-        self.watch_for_loss();
     }
 
-    fn head(&mut self, terms: Terms, mut flags: u8) -> Head {
+    fn head(&mut self, terms: Terms) -> Head {
         let [echo, assumed] = self.leases.peers_clock(terms.now);
         let given = self.leases.give(terms.grantable);
-        if std::mem::take(&mut self.path.got_one) {
-            flags |= Head::GOT_DATAGRAM;
-        }
+        let mut flags = 0;
         if terms.looks_up {
             flags |= Head::LOOKS_UP;
         }
@@ -361,46 +310,28 @@ impl Session {
         frame::end(out, 0);
     }
 
-    fn fits_datagrams(&self) -> bool {
-        let Some(room) = self.path.room() else { return false };
-        let mut unsent = self.kept.range(self.sent..);
-        self.kept_bytes <= WINDOW
-            && unsent.len() <= BURST
-            && unsent.all(|kept| kept.bytes.len() <= frame::PREFIX + room)
-    }
-
     /// Sends what the stream has not carried, in one piece unless it is too much to copy.
-    fn stream(&mut self, bare: Option<&[u8]>, send: &mut impl FnMut(Way, &[u8])) {
+    fn stream(&mut self, bare: Option<&[u8]>, send: &mut impl FnMut(&[u8])) {
         let frames = self.kept.range(self.streamed..).map(|kept| &kept.bytes[..]).chain(bare);
-        if frames.clone().count() > 1 && frames.clone().map(<[u8]>::len).sum::<usize>() <= WINDOW {
-            send(Way::Stream, &Vec::from_iter(frames).concat());
+        if frames.clone().count() > 1
+            && frames.clone().map(<[u8]>::len).sum::<usize>() <= JOINED_BYTES
+        {
+            send(&Vec::from_iter(frames).concat());
         } else {
-            frames.for_each(|frame| send(Way::Stream, frame));
+            frames.for_each(send);
         }
         self.streamed = self.kept.len();
-    }
-
-    fn watch_for_loss(&mut self) {
-        let expected = |kept: &Kept| if kept.asks { kept.at } else { kept.at + CONFIRM };
-        let first = self.kept.range(self.streamed..self.sent).map(expected).min();
-        self.lost_at = first.map_or(Moment::NEVER, |at| at + self.path.timeout());
     }
 
     /// Starts over on a new link.
     pub fn reconnected(&mut self, now: Moment) {
         self.stream_anew(now);
-        (self.path, self.heartbeat.heard) = (DatagramPath::default(), now);
+        self.heartbeat.heard = now;
     }
 
     /// Has the stream carry all frames that are not confirmed once more.
     pub(super) fn stream_anew(&mut self, now: Moment) {
         (self.streamed, self.due, self.last_heard) = (0, now, now);
-        (self.lost_at, self.next.on_stream) = (Moment::NEVER, true);
-    }
-
-    /// Lets the present link have datagrams with bodies up to this long.
-    pub fn allow_datagrams(&mut self, longest: usize) {
-        self.path = DatagramPath::new(if longest >= 2 * BODY_AT { longest.min(WINDOW) } else { 0 });
     }
 
     /// Takes in a frame's head. Says whether to act on the frame, or `None` if it cannot be right.
@@ -414,31 +345,14 @@ impl Session {
         match way {
             Way::Relay if is_early => return Some(false),
             Way::Relay => self.last_heard = now,
-            // Datagrams must not make a link seem alive whose stream has stalled, either way.
-            Way::Datagram if is_early || self.streamed > 0 && confirmed <= self.confirmed => {}
-            Way::Datagram | Way::Stream => {
+            Way::Stream => {
                 (self.last_heard, self.heartbeat.heard) = (now, now);
                 self.dial.works();
             }
         }
-        if is_early || head.has(Head::MISSED) {
-            self.missed_at = now;
-        }
         self.take_confirmation(confirmed, now);
-        self.path.got_one |= way == Way::Datagram;
-        if head.has(Head::GOT_DATAGRAM) {
-            self.path.reached_peer();
-        }
-        if head.has(Head::MISSED) && self.streamed < self.sent {
-            (self.next.on_stream, self.due) = (true, now);
-        }
-        if is_early {
-            (self.next.flags, self.due) = (self.next.flags | Head::MISSED, now);
-            return Some(false);
-        }
         if !bare {
             self.due = self.due.min(now + CONFIRM);
-            self.next.confirms_stream |= way == Way::Stream;
             if number <= self.received {
                 return Some(false);
             }
@@ -455,9 +369,6 @@ impl Session {
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             self.confirmed_left = at;
             if asks {
-                self.path.timed(now - at);
-            }
-            if asks && at > self.missed_at {
                 self.last_round_trip = (now - at, now);
                 self.least_round_trip = self.least_round_trip.into_iter().chain([now - at]).min();
             }
@@ -466,7 +377,6 @@ impl Session {
                 self.spare.push(bytes);
             }
         }
-        self.watch_for_loss();
     }
 
     /// The messages that are not confirmed, but for those whose `until` of an earlier call has passed.
@@ -519,11 +429,6 @@ impl Session {
         assert!(
             !has_unsent || self.due(Duration::ZERO) != Moment::NEVER,
             "what is not sent is due at some time"
-        );
-        let is_watched = self.lost_at != Moment::NEVER || self.due != Moment::NEVER;
-        assert!(
-            self.streamed == self.sent || is_watched,
-            "a datagram is watched until it is confirmed"
         );
     }
 

@@ -13,7 +13,7 @@ fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
     while session.open_number() < 3 {
         session.send(&Message::Refused(RequestId(0)));
     }
-    session.flush(Terms { now: at(0), ..Terms::default() }, |_, _| {});
+    session.flush(Terms { now: at(0), ..Terms::default() }, |_| {});
     assert!(!session.is_swamped(at(40)) && !session.is_swamped(at(150)));
     session.receive(&Head::default(), Way::Stream, at(150));
     assert!(session.is_swamped(at(150)));
@@ -30,20 +30,18 @@ fn each_frame_says_what_its_sender_takes_the_peers_clock_to_be_as_it_leaves() {
         session.send(&Message::Refused(RequestId(0)));
     }
     let mut assumed = Vec::new();
-    session.flush(Terms { now: at(1000), ..Terms::default() }, |_, bytes| {
+    session.flush(Terms { now: at(1000), ..Terms::default() }, |bytes| {
         assumed.push(Head::ref_from_prefix(&bytes[frame::PREFIX..]).unwrap().0.assumed.get());
     });
     assert_eq!(assumed, [at(7800).0; 3]);
 }
 
-/// What fits an MTU of 1,500.
-const LONGEST: usize = 1420;
-
 /// One end, with what is on its way to it.
 struct End {
     session: Session,
     stream: VecDeque<Vec<u8>>,
-    datagrams: Vec<Vec<u8>>,
+    /// Copies of the stream's frames, as a relay would get them.
+    relayed: Vec<Vec<u8>>,
     sent: u64,
     got: Vec<u64>,
 }
@@ -54,20 +52,12 @@ struct Pair {
 }
 
 impl Pair {
-    /// Two ends that have found that datagrams get through.
     fn new() -> Self {
         let end = |_| {
-            let mut session = Session::new(Peer::default(), at(0));
-            session.allow_datagrams(LONGEST);
-            End { session, stream: VecDeque::new(), datagrams: vec![], sent: 0, got: vec![] }
+            let session = Session::new(Peer::default(), at(0));
+            End { session, stream: VecDeque::new(), relayed: vec![], sent: 0, got: vec![] }
         };
-        let mut pair = Self { ends: [0, 1].map(end), millis: 0 };
-        for from in [0, 1, 0] {
-            pair.ends[from].session.ping(at(0));
-            pair.flush(from);
-            pair.deliver_all(1 - from);
-        }
-        pair
+        Self { ends: [0, 1].map(end), millis: 0 }
     }
 
     fn say(&mut self, from: usize, bytes: usize) {
@@ -85,13 +75,10 @@ impl Pair {
             return;
         }
         let terms = Terms { now, ..Terms::default() };
-        sender.session.flush(terms, |way, mut bytes| {
-            if way == Way::Datagram {
-                assert!(bytes.len() <= LONGEST);
-                return receiver.datagrams.push(bytes.to_vec());
-            }
+        sender.session.flush(terms, |mut bytes| {
             while let Some(body) = frame::take(&mut bytes, frame::MAX_BODY).unwrap() {
                 receiver.stream.push_back(body.to_vec());
+                receiver.relayed.push(body.to_vec());
             }
         });
     }
@@ -113,67 +100,46 @@ impl Pair {
             self.deliver(to, Way::Stream, &body);
         }
     }
-
-    fn deliver_all(&mut self, to: usize) {
-        self.deliver_stream(to);
-        for body in std::mem::take(&mut self.ends[to].datagrams) {
-            self.deliver(to, Way::Datagram, &body);
-        }
-    }
 }
 
 #[test]
-fn short_frames_leave_as_datagrams_and_long_ones_on_the_stream() {
-    for (messages, bytes, datagrams) in [(1, 100, 1), (5, 500, 3), (7, 500, 0), (1, 2000, 0)] {
-        let mut pair = Pair::new();
-        (0..messages).for_each(|_| pair.say(0, bytes));
-        pair.flush(0);
-        let end = &pair.ends[1];
-        assert_eq!((end.datagrams.len(), end.stream.is_empty()), (datagrams, datagrams > 0));
-    }
-}
-
-#[test]
-fn datagrams_that_overtake_a_stalled_stream_do_not_keep_its_link_alive() {
+fn frames_that_come_by_a_relay_do_not_keep_a_stalled_link_alive() {
     let mut pair = Pair::new();
-    for (millis, bytes) in [(0, 2000), (500, 100)] {
-        pair.millis = millis;
-        pair.say(0, bytes);
-        pair.flush(0);
-    }
-    let datagram = pair.ends[1].datagrams.pop().unwrap();
-    pair.deliver(1, Way::Datagram, &datagram);
-    assert!(pair.ends[1].session.is_suspect(at(500)));
+    pair.millis = 500;
+    pair.say(0, 100);
+    pair.flush(0);
+    let copy = pair.ends[1].relayed.pop().unwrap();
+    pair.deliver(1, Way::Relay, &copy);
+    assert!(pair.ends[1].got == [0] && pair.ends[1].session.is_suspect(at(500)));
     pair.deliver_stream(1);
     assert!(!pair.ends[1].session.is_suspect(at(500)));
 }
 
 proptest! {
-    /// Datagrams are lost, repeated and reordered, and links break. In the end no datagram gets through.
+    /// Relayed frames are lost, repeated and reordered, and links break. In the end no relay works.
     #[test]
     fn every_message_arrives_once_and_in_order(
         steps in proptest::collection::vec((0usize..2, 0u8..16, 0usize..700), 1..300),
     ) {
         let mut pair = Pair::new();
         for (end, action, size) in steps {
-            let flying = pair.ends[end].datagrams.len();
+            let flying = pair.ends[end].relayed.len();
             match action {
-                0..4 => pair.say(end, if size < 690 { size } else { size * 9 }),
+                0..4 => pair.say(end, if size < 690 { size } else { size * 200 }),
                 4..8 => pair.flush(end),
                 8..12 if flying > 0 => {
-                    let body = pair.ends[end].datagrams[size % flying].clone();
+                    let body = pair.ends[end].relayed[size % flying].clone();
                     if action != 8 {
-                        pair.deliver(end, Way::Datagram, &body);
+                        pair.deliver(end, Way::Relay, &body);
                     }
                     if action != 9 {
-                        pair.ends[end].datagrams.remove(size % flying);
+                        pair.ends[end].relayed.remove(size % flying);
                     }
                 }
                 12 | 13 => pair.deliver_stream(end),
                 14 if size < 70 => pair.ends.iter_mut().for_each(|end| {
                     end.stream.clear();
                     end.session.reconnected(at(pair.millis));
-                    end.session.allow_datagrams(LONGEST);
                 }),
                 _ => pair.millis += size as u64 % 8,
             }
