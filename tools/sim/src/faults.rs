@@ -52,7 +52,6 @@ impl Faults {
             paused_until: [0; HOSTS],
             leaving: [false; MOST_NODES],
             server_drain: None,
-            blocks: Vec::new(),
             slow: Vec::new(),
             slow_stewards: Hosts(0),
             damaged: None,

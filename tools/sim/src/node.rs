@@ -7,7 +7,7 @@ use std::time::Duration;
 use hotshard_format::time::Now;
 use hotshard_map::Counters;
 use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Phase, Ticket};
-use hotshard_wire::{Identity, Role, frame};
+use hotshard_wire::{Identity, frame};
 use rustc_hash::FxHashMap;
 
 use crate::dice::{MICRO, MILLI, Nanos};
