@@ -16,9 +16,8 @@ mod tables;
 
 use std::time::Duration;
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Map, Proposal, Rules, Settings, ToCoordinator, ToNode};
+use hotshard_map::{ClusterVersion, Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
@@ -115,7 +114,6 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
-                    let Some(each) = self.cleaner.affordable(each, view) else { continue };
                     let Some(each) = self.cleaner.unless_early(from, each) else { continue };
                     self.cleaner.proposed(&each, view);
                     if is_awaited(&each, view.map) {
@@ -172,7 +170,6 @@ impl Leader {
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
             command.hints = self.hints(&command.steps, view);
-            command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);
@@ -214,7 +211,7 @@ impl Leader {
         }
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
-            steps.extend([create(view), Step::Adopt(Rules::LATEST)]);
+            steps.extend([create(view), Step::Adopt(ClusterVersion::LATEST)]);
             return;
         }
         let is_outdone = !view.group.successors().is_empty();
@@ -308,7 +305,6 @@ fn create(view: View) -> Step {
     let settings = Settings {
         cluster: cluster.max(1),
         seed,
-        pool_format: POOL_FORMAT,
         shards: config.shards,
         segment_bytes: config.segment_bytes,
         first_buckets: config.first_buckets,
