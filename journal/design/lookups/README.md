@@ -12,7 +12,7 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [large-reads](large-reads.md) | 2027-01-06 | How large reads are kept within a bound of memory. |
 | [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. Replaced by [paced-rounds](paced-rounds.md). |
 | [paced-rounds](paced-rounds.md) | 2027-01-06 | How a node chooses when to send. |
-| [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes go over UDP. |
+| [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes went over UDP. Replaced by [transport](transport.md). |
 | [cores](cores.md) | 2027-01-05 | What each of a bidder's two cores does. Partly replaced by [one-thread](one-thread.md). |
 | [cache-misses](cache-misses.md) | 2027-01-05 | Where a node's own time went. |
 | [memory-server](memory-server.md) | 2027-01-05 | How the memory server spends its one core. Partly replaced by [first-writes-refused](../../bugs/writes/first-writes-refused.md). |
@@ -36,3 +36,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [waking-tasks](waking-tasks.md) | 2027-01-09 | Why a task wakes other tasks, and trials of a worker that runs the node and of spinning for single keys. |
 | [what-a-call-costs](what-a-call-costs.md) | 2027-01-09 | What tasks and threads cost beside a pipeline, and five ways to make a call cheaper that gained too little. |
 | [a-ceiling-on-the-period](a-ceiling-on-the-period.md) | 2027-01-09 | Why small clusters were slow on a busy host, and how their size now bounds what they hold back. |
+| [transport](transport.md) | 2027-01-10 | Reno, cubic, BBR, QUIC and datagrams on lossy links and on loopback, and what TLS would cost. |

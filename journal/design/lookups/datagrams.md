@@ -2,6 +2,8 @@
 
 Date: 2027-01-06
 
+Datagrams have since been deleted, as [transport](transport.md) explains.
+
 ## The problem
 
 At 40 + 12, three of four frames are between nodes, and most are under 1,400 bytes. An earlier trial put a datagram at 60% of a frame's cost on a stream (cores.md).

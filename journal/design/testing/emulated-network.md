@@ -29,6 +29,13 @@ The fault runner's delay line is gone. Scenarios that only cut links keep the ke
 With 4 bidders and 3 servers on 8 cores, its two threads used 0.7 cores at 94,000 packets a second and 0.8 at 226,000 (294 MB/s). So most of that is the cost of waking. They were 0.2 ms late at p99.
 Asked for 2 and 12 ms, pings took 2.4 and 12.4 ms before the correction above, and 0.09% of the packets were lost.
 
+## What went wrong
+
+The threads at first shared the store's cores. With 40 bidders and 12 servers on 32 cores, all eight were 90% busy at 700,000 packets a second, and they starved the processes that were pinned beside them:
+a memory server waited for its core 81% of the time. Both stores then failed at 1M lookups a second, and the report said that the emulator had fallen behind. It now has a third of the cores to itself.
+
+A short packet costs it about 8 µs in a virtual machine. Half of that is the receiver's TCP and the wake of its process, an eighth is reading the device, an eighth is sleeping, and 7% is its own code. So there is little left to save.
+
 ## What it does not show
 
 - The kernel's work of receiving runs on the switch's threads, so both stores' processes look cheaper than on real hosts. The report counts that time as `network`.
