@@ -185,7 +185,7 @@ fn an_emulated_network_delays_and_loses_the_packets_of_every_store() {
     in_turn(|dir| {
         for via in ["library", "redis", "valkey"] {
             let network = "--network cloud --round-trip-ms 4 --loss-percent 1";
-            let line = format!("steady --via {via} {network} --rate 5k --ageing 0 {LIGHT}");
+            let line = format!("auction --via {via} {network} --rate 5k --ageing 0 {LIGHT}");
             let report = right_report(dir, &line);
             let (load, ping) = (&report["network_in_load"], &report["network"]["ping"]);
             let lost_share = load["lost"].as_f64().unwrap() / load["carried"].as_f64().unwrap();

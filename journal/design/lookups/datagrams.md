@@ -1,8 +1,8 @@
 # Datagrams between nodes
 
-Date: 2027-01-06
+> Replaced by [transport](transport.md). All frames now take TCP.
 
-Datagrams have since been deleted, as [transport](transport.md) explains.
+Date: 2027-01-06
 
 ## The problem
 

@@ -433,10 +433,11 @@ fn a_frozen_direct_reader_answers_nothing_stale() {
 pub fn lost_invalidation(seed: u64) -> Plan {
     let mut plan = plan(seed);
     plan.setup.shards = 3;
+    plan.setup.tuning = Tuning { route: Route::Owner, ..Tuning::default() };
     plan.load = Load { keys: 4, rate: 4000, write_percent: 2, span: 2 * SECOND, ..plan.load };
     let [owner, reader, relay] = [0, 1, 2].map(Host::Node);
     let apart = cut(Hosts::only(reader), Way::Both, 2000);
-    let broken = Fault::Break { others: Hosts::only(reader), far_end: false, lag: 3 * MILLI };
+    let broken = Fault::Break { others: Hosts::NODES, far_end: false, lag: 3 * MILLI };
     plan.scenes = vec![at(100, Who::Host(owner), &[(0, Who::Subject, apart)])];
     let breaks = [(0, Who::Host(relay), broken)];
     plan.scenes.extend([600, 1100, 1600].map(|millis| on(millis, Cue::Invalidate, &breaks)));

@@ -125,7 +125,7 @@ proptest! {
         for (end, action, size) in steps {
             let flying = pair.ends[end].relayed.len();
             match action {
-                0..4 => pair.say(end, if size < 690 { size } else { size * 200 }),
+                0..4 => pair.say(end, if size < 690 { size } else { size * 90 }),
                 4..8 => pair.flush(end),
                 8..12 if flying > 0 => {
                     let body = pair.ends[end].relayed[size % flying].clone();
