@@ -171,11 +171,12 @@ impl Links {
         });
         let mut address = address.transpose()?;
         link.connection.flush()?;
-        link.connection.read()?;
+        let mut is_partial = link.connection.read()? > 0 && link.connection.is_established();
         // Leases depend on this being read after the bytes arrived.
         let now = clock::now();
         self.socket_time += now.moment - began;
         while let Some(input) = link.connection.receive()? {
+            is_partial = false;
             match (input, link.id) {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
                 (Input::Established(remote), Some(id)) => {
@@ -192,6 +193,7 @@ impl Links {
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
         }
+        link.id.filter(|_| is_partial).into_iter().for_each(|id| node.progressed(id, now));
         Ok(())
     }
 

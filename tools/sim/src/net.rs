@@ -26,6 +26,8 @@ pub enum Packet {
     /// The acceptor's half.
     Welcome(Identity),
     Frame(Vec<u8>),
+    /// Bytes have come that do not end a frame.
+    Progress,
     Closed,
 }
 
@@ -35,7 +37,7 @@ impl Packet {
         match self {
             Self::Hello(_) | Self::Welcome(_) => handshake::PADDING as u64,
             Self::Frame(body) => (frame::PREFIX + body.len()) as u64,
-            Self::Closed => 1,
+            Self::Progress | Self::Closed => 1,
         }
     }
 }

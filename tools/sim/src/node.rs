@@ -203,6 +203,7 @@ impl World {
                 process.node.connected(link, remote, now);
             }
             (Packet::Frame(body), Some(link)) => process.node.received(link, &body, now),
+            (Packet::Progress, Some(link)) => process.node.progressed(link, now),
             (Packet::Closed, Some(link)) => {
                 process.unbind(link);
                 process.node.closed(link, now);

@@ -11,6 +11,7 @@ pub type Story = fn(&mut Author, Nanos) -> Vec<Scene>;
 /// The stories that any theme may draw. A change here changes the plan of every seed.
 pub const COMMON: &[Story] = &[
     ambush,
+    another_burst,
     burst,
     clock_step,
     coordinator_fault,
@@ -199,10 +200,18 @@ pub fn link_fault(a: &mut Author, at: Nanos) -> Vec<Scene> {
     vec![befall(at, a.anyone(), a.link_fault())]
 }
 
+/// Its unused draws keep the plans of the seeds that tests name.
+pub fn another_burst(a: &mut Author, at: Nanos) -> Vec<Scene> {
+    _ = (a.way(), a.any_span());
+    burst(a, at)
+}
+
 /// The streams of an owner with copies out stall, just as it invalidates one.
 pub fn stalled_streams(a: &mut Author, at: Nanos) -> Vec<Scene> {
     let (others, span) = (Hosts::NODES, a.any_span());
     let acts = vec![(0, Who::Subject, Fault::Hold { others, way: a.way(), span })];
+    // As in `another_burst`.
+    a.moment();
     vec![befall(at, Who::AnyNode, a.burst()), a.on(at, Cue::Invalidate, acts)]
 }
 

@@ -23,11 +23,13 @@
 //! owes the channel what [`io::Io`] says: ordered streams.
 
 mod agenda;
+mod budget;
 pub mod coordinators;
 mod detour;
 pub mod dial;
 mod heartbeat;
 pub mod io;
+pub mod liveness;
 pub mod missed_time;
 pub mod peers;
 pub mod pool;

@@ -1,7 +1,7 @@
 //! Nodes that are stopped together with their clocks, and so wake up believing in their leases.
 
 use hotshard_control::Policy;
-use hotshard_node::Route;
+use hotshard_node::{Route, Tuning};
 use hotshard_sim::*;
 
 use crate::script::{

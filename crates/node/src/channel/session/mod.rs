@@ -326,7 +326,7 @@ impl Session {
     /// Starts over on a new link.
     pub fn reconnected(&mut self, now: Moment) {
         self.stream_anew(now);
-        self.heartbeat.heard = now;
+        self.heartbeat.pulse.heard = now;
     }
 
     /// Has the stream carry all frames that are not confirmed once more.
@@ -346,7 +346,7 @@ impl Session {
             Way::Relay if is_early => return Some(false),
             Way::Relay => self.last_heard = now,
             Way::Stream => {
-                (self.last_heard, self.heartbeat.heard) = (now, now);
+                self.hear(now);
                 self.dial.works();
             }
         }
@@ -359,6 +359,12 @@ impl Session {
             self.received = number;
         }
         Some(true)
+    }
+
+    /// Takes note that a part of a frame has come. Its sender is answered, so that it too hears of the progress.
+    pub fn progressed(&mut self, now: Moment) {
+        self.hear(now);
+        self.due = self.due.min(now + CONFIRM);
     }
 
     fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
