@@ -53,7 +53,6 @@ fn a_frame_that_takes_a_second_does_not_cut_its_link() {
         (plan.setup.network, plan.setup.shards) =
             (Some(Network { mtu: 1500, ..Network::QUIET }), 1);
         (plan.setup.segment_bytes, plan.load.rate, plan.load.span) = (4 << 20, 1, 3 * SECOND);
-        plan.setup.datagrams = None;
         let narrow =
             Fault::Narrow { rates: Rates { inward: 4 * MEGABIT, ..Rates::WIDE }, span: 3 * SECOND };
         let loader = Fault::Load(Loader { under_way: 1, value_bytes: 700_000, span: MILLI });
