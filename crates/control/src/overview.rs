@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::time::LEASE;
-use hotshard_map::{Harms, Map, MemberState, Report, Space};
+use hotshard_map::{Harm, Harms, Map, MemberState, Report, Space};
 
 use crate::leader::Leader;
 use crate::state::{Homes, Kind};
@@ -28,7 +28,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
-    let Harms { unreadable, lost } = map.harms();
+    // Only a pool that lacks something needs a pass over the whole map.
+    let is_whole =
+        state.census.count_short(map, |_, _| true) == 0 && map.harm_in_marks() <= Harm::AtRisk;
+    let Harms { unreadable, lost } = if is_whole { Harms::default() } else { map.harms() };
     let mut status = Status {
         formed: state.formed(),
         coordinator: view.seed.id,
@@ -55,6 +58,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .flat_map(|ledger| &ledger.prefixes)
             .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
             .chain(&map.feed.restores.kept)
+            .chain(map.feed.restores.expected())
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
         unrestored_prefixes: map.feed.restores.guarded_prefixes().len() as u64,
@@ -260,7 +264,13 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
-    if status.unrestored_prefixes > 0 {
+    if view.map.feed.restores.expected().next().is_some() {
+        problems.push(format!(
+            "a ledger's keys wait for `hotshard restore`, unless all their ledgers ({}) join with empty \
+             folders; if no folder has values for them, run `hotshard accept-loss --no-restore`",
+            view.config.ledgers
+        ));
+    } else if status.unrestored_prefixes > 0 {
         problems.push("a ledger's keys wait for `hotshard restore`; if its folder is gone, run `hotshard accept-loss --no-restore`".to_owned());
     }
     if status.space == Space::Full {

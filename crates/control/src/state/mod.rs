@@ -251,6 +251,7 @@ impl State {
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Restore(step) => self.restore_step(step),
+            Step::Feed(step) => self.feed_step(step),
             Step::AwaitHolder(holder, applicant) => _ = self.awaited.insert(holder, applicant),
             Step::NodeGone(holder) => self.node_gone(holder),
             Step::Unkeep => self.unkeep(),

@@ -25,6 +25,7 @@
 mod agenda;
 mod budget;
 pub mod coordinators;
+pub mod credit;
 mod detour;
 pub mod dial;
 mod heartbeat;
