@@ -222,7 +222,7 @@ impl Links {
                 }
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
-            if is_peer && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
+            if is_peer && std::env::var_os("TRIAL_STREAMS").is_none() && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
             {
                 link.route = Some(self.datagrams.add(keys, remote, id));
                 node.allow_datagrams(id, Datagrams::<LinkId>::longest_body(mtu));

@@ -30,4 +30,4 @@ pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
-pub use unpaced::unpaced_socket;
+pub use unpaced::{ask_for_reno, unpaced_socket};

@@ -10,8 +10,16 @@ use std::os::fd::AsFd;
 use socket2::{Domain, Socket, Type};
 
 /// A listener passes it on to its connections. On a host that disallows Reno, they work with the default.
-pub(crate) fn ask_for_reno(socket: impl AsFd) {
-    _ = rustix::net::sockopt::set_tcp_congestion(socket, "reno");
+pub fn ask_for_reno(socket: impl AsFd) {
+    use std::os::fd::AsRawFd;
+    let name = std::env::var("TRIAL_CC").unwrap_or("reno".to_owned());
+    rustix::net::sockopt::set_tcp_congestion(&socket, &name).unwrap();
+    for option in std::env::var("TRIAL_OPTIONS").unwrap_or_default().split_terminator(',') {
+        let it = Vec::from_iter(option.split(':').map(|it| it.parse::<i32>().unwrap()));
+        let value = (&raw const it[2]).cast();
+        // SAFETY: the value is an int that outlives the call.
+        assert_eq!(unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), it[0], it[1], value, 4) }, 0);
+    }
 }
 
 /// A socket from which to connect to `address`.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hotshard_cluster::PortRange;
 use procfs::process::{FDTarget, Process};
 use redis::{Connection, Value, cmd};
-use rustix::net::sockopt::{set_tcp_congestion, set_tcp_nodelay};
+use rustix::net::sockopt::set_tcp_nodelay;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde_json::json;
 
@@ -194,7 +194,7 @@ fn tune_sockets(pid: u32) -> Result<()> {
             match pidfd_getfd(&child, descriptor.fd, PidfdGetfdFlags::empty()) {
                 Ok(socket) => {
                     set_tcp_nodelay(&socket, true)?;
-                    set_tcp_congestion(&socket, "reno")?;
+                    hotshard_link::ask_for_reno(&socket);
                 }
                 Err(rustix::io::Errno::BADF) => {}
                 Err(error) => return Err(error.into()),
