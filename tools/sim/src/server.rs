@@ -41,6 +41,7 @@ impl Server {
                 resolved: None,
                 leaving: false,
                 question: None,
+                release: hotshard_wire::Release::THIS,
                 rack,
             },
             false => Probed::Foreign,
@@ -130,7 +131,10 @@ impl World {
         let now = self.now();
         let Some(server) = &mut self.servers[s] else { return };
         let idle: Vec<SocketId> = (server.links.iter())
-            .filter(|&(&id, &(_, active))| active.max(self.net.socket(id).held_until) + IDLE < now)
+            .filter(|&(&id, &(_, active))| {
+                active.max(self.net.socket(id).held_until) + IDLE < now
+                    && !self.net.socket(id.other_end()).tcp.is_in_mid_frame()
+            })
             .map(|(&id, _)| id)
             .collect();
         idle.iter().for_each(|&socket| server.detach(socket));
