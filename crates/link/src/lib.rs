@@ -3,9 +3,8 @@
 
 pub mod buffers;
 pub mod clock;
+mod congestion;
 mod connection;
-#[cfg(feature = "datagrams")]
-mod datagrams;
 mod heap;
 mod inbox;
 mod listen;
@@ -16,11 +15,9 @@ mod reach;
 mod secret;
 mod slice;
 mod spin;
-mod unpaced;
 
+pub use congestion::{Congestion, tune, tuned_socket};
 pub use connection::{Connection, Input, LinkError};
-#[cfg(feature = "datagrams")]
-pub use datagrams::{Datagrams, RouteId};
 pub use heap::prefault_heap;
 pub use listen::{Exposed, ListenError, check_exposure, listen};
 pub use load::Load;
@@ -30,4 +27,3 @@ pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
-pub use unpaced::unpaced_socket;

@@ -106,7 +106,7 @@ impl World {
                 self.send(socket, Packet::Frame(reply));
             }
             Packet::Closed => server.detach(socket),
-            Packet::Welcome(_) | Packet::Progress | Packet::Datagram(_) => {
+            Packet::Welcome(_) | Packet::Progress => {
                 unreachable!("a server got {packet:?}")
             }
         }

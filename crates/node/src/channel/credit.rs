@@ -139,7 +139,7 @@ impl Credit {
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
-        // A datagram may have been overtaken.
+        // A relayed frame may have been overtaken.
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
         grant.completed.add(completed, LONG_LAG, now);
