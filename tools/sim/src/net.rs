@@ -26,8 +26,6 @@ pub enum Packet {
     /// The acceptor's half.
     Welcome(Identity),
     Frame(Vec<u8>),
-    /// It travels beside the stream.
-    Datagram(Vec<u8>),
     /// Bytes have come that do not end a frame.
     Progress,
     Closed,
@@ -38,7 +36,7 @@ impl Packet {
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Hello(_) | Self::Welcome(_) => handshake::PADDING as u64,
-            Self::Frame(body) | Self::Datagram(body) => (frame::PREFIX + body.len()) as u64,
+            Self::Frame(body) => (frame::PREFIX + body.len()) as u64,
             Self::Progress | Self::Closed => 1,
         }
     }
@@ -107,8 +105,9 @@ impl Net {
 impl World {
     pub(crate) fn dial(&mut self, from: Host, to: Host, identity: Identity) -> SocketId {
         let id = SocketId(self.net.sockets.len());
+        let least_time_out = self.setup.network.map_or(0, |it| it.least_time_out);
         for (host, open) in [(from, true), (to, false)] {
-            let (inbound, tcp) = (VecDeque::new(), Tcp::new());
+            let (inbound, tcp) = (VecDeque::new(), Tcp::new(least_time_out));
             self.net.sockets.push(Socket {
                 host,
                 open,
