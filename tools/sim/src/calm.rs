@@ -10,15 +10,12 @@ use hotshard_node::Tuning;
 use crate::dice::{Dice, MICRO, MILLI, Nanos, SECOND};
 use crate::host::Host;
 use crate::network::{MEGABIT, Network, Rates};
-use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
+use crate::plan::{Fault, Load, Plan, Setup, Who};
 use crate::report::{Check, Failure};
 use crate::scenes::befall;
 use crate::swarm::Theme;
 use crate::traffic::{Bidder, Loader};
 use crate::world::World;
-
-/// The room that a datagram's headers take.
-const DATAGRAM_HEADERS: usize = 80;
 
 /// What the links are like, and who uses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -46,6 +43,9 @@ pub struct Sizes {
     /// With --links: the Mbit/s into each node. All other ports are then wide
     #[arg(long, requires = "links")]
     pub mbit: Option<u64>,
+    /// With --links: the milliseconds of TCP's least time-out [default: 200, as before Linux 6.15]
+    #[arg(long, requires = "links")]
+    pub time_out: Option<u64>,
     /// With --links: the auctions a second on each node
     #[arg(long, requires = "links")]
     pub auctions: Option<u64>,
@@ -69,6 +69,8 @@ impl Plan {
         let (nodes, servers) = (sizes.nodes.unwrap_or(nodes), sizes.servers.unwrap_or(servers));
         let is_noisy = dice.percent(50) || links == Links::Cloud;
         let network = if is_noisy { Network::CLOUD } else { Network::QUIET };
+        let network =
+            sizes.time_out.map_or(network, |it| Network { least_time_out: it * MILLI, ..network });
         let mut plan = calm(nodes, servers, network, seed);
         let span = sizes.seconds.unwrap_or(4) * SECOND;
         plan.load.span = span;
@@ -92,9 +94,11 @@ impl Plan {
         let inward = |inward| Some(Rates { inward, ..Rates::WIDE });
         let given = sizes.mbit.map(|mbit| mbit * MEGABIT);
         let rates_of = |host| match (links, host, given) {
-            (Links::Narrow, Host::Node(0), _) => inward(given.unwrap_or(rate) / 10),
+            (Links::Narrow, Host::Node(0), _) => {
+                inward(given.map_or(rate / 2 + 4 * MEGABIT, |it| it / 10))
+            }
             (_, Host::Node(_), Some(given)) => inward(given),
-            (Links::Narrow, Host::Node(_), None) => inward(rate),
+            (Links::Narrow, Host::Node(_), None) => inward(5 * rate + 40 * MEGABIT),
             (Links::Full, _, None) => match (ports, host) {
                 (..3, Host::Node(_)) => inward(rate),
                 (3, Host::Node(_)) => Some(Rates { inward: rate, outward: 3 * rate }),
@@ -135,7 +139,6 @@ impl Plan {
 
 fn calm(nodes: usize, servers: usize, network: Network, seed: u64) -> Plan {
     let Plan { setup, load, .. } = Plan::themed(Theme::Calm, seed);
-    let longest = network.mtu as usize - DATAGRAM_HEADERS;
     let setup = Setup {
         nodes,
         servers,
@@ -155,7 +158,6 @@ fn calm(nodes: usize, servers: usize, network: Network, seed: u64) -> Plan {
         reaction: 50 * MICRO,
         cost: 5 * MICRO,
         work: MICRO,
-        datagrams: Some(Datagrams { longest, loss_percent: 0, stray_percent: 0 }),
         wide_batches: false,
         ..setup
     };

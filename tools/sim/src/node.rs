@@ -7,8 +7,8 @@ use std::time::Duration;
 use hotshard_format::time::Now;
 use hotshard_map::Counters;
 use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Phase, Ticket};
-use hotshard_wire::{Identity, Role, frame};
-use rustc_hash::{FxHashMap, FxHashSet};
+use hotshard_wire::{Identity, frame};
+use rustc_hash::FxHashMap;
 
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::{COORDINATORS, Host};
@@ -26,12 +26,14 @@ pub enum Output {
     Dial(LinkId, Host, Identity),
     Close(LinkId),
     Frame(LinkId, Vec<u8>),
-    Datagram(LinkId, Vec<u8>),
     Complete(Ticket, Done),
 }
 
 #[derive(Default)]
-struct Outputs(VecDeque<Output>);
+struct Outputs(VecDeque<Output>, Undelivered);
+
+/// For the links to memory servers, in a plan with a network.
+type Undelivered = Vec<(LinkId, usize)>;
 
 impl Io for Outputs {
     fn dial(&mut self, link: LinkId, address: &str, local: Identity) {
@@ -43,18 +45,19 @@ impl Io for Outputs {
     }
 
     fn send(&mut self, link: LinkId, mut frames: &[u8]) {
+        self.1.iter_mut().filter(|it| it.0 == link).for_each(|it| it.1 += frames.len());
         while !frames.is_empty() {
             let body = frame::take(&mut frames, frame::MAX_BODY).ok().flatten();
             self.0.push_back(Output::Frame(link, body.expect("a node sends whole frames").into()));
         }
     }
 
-    fn send_datagram(&mut self, link: LinkId, body: &[u8]) {
-        self.0.push_back(Output::Datagram(link, body.into()));
-    }
-
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
+    }
+
+    fn undelivered(&self, link: LinkId) -> Option<usize> {
+        self.1.iter().find(|it| it.0 == link).map(|it| it.1)
     }
 }
 
@@ -71,8 +74,6 @@ pub struct NodeProcess {
     unsent: Outputs,
     sockets: FxHashMap<LinkId, SocketId>,
     links: FxHashMap<usize, LinkId>,
-    /// The links that can have datagrams.
-    routes: FxHashSet<LinkId>,
     /// Its counters before the present turn.
     pub counted: Counters,
 }
@@ -99,7 +100,6 @@ impl NodeProcess {
     }
 
     fn unbind(&mut self, link: LinkId) -> Option<SocketId> {
-        self.routes.remove(&link);
         self.sockets.remove(&link).inspect(|socket| _ = self.links.remove(&socket.0))
     }
 }
@@ -131,7 +131,6 @@ impl World {
             unsent: Outputs::default(),
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
-            routes: FxHashSet::default(),
             counted: Counters::default(),
         }));
     }
@@ -168,6 +167,14 @@ impl World {
         }
         let spent = Duration::from_nanos(self.setup.cost * arrived as Nanos);
         process.node.add_busy(spent);
+        if self.setup.network.is_some() {
+            process.unsent.1.clear();
+            for (&link, &socket) in &process.sockets {
+                if matches!(self.net.remote(socket), Host::Server(_)) {
+                    process.unsent.1.push((link, self.net.socket(socket).tcp.undelivered()));
+                }
+            }
+        }
         let next = process.node.poll(now, &mut process.unsent);
         let next = self.clocks[host.index()].when(next);
         let next = if inbox.is_empty() { next } else { 0 };
@@ -204,17 +211,12 @@ impl World {
                 match process.node.accepted(remote, now) {
                     Some(link) => {
                         process.bind(link, socket);
-                        self.add_route(process, link, remote);
                     }
                     None => self.close(socket, 0),
                 }
             }
             (Packet::Welcome(remote), Some(link)) => {
                 process.node.connected(link, remote, now);
-                self.add_route(process, link, remote);
-            }
-            (Packet::Datagram(body), Some(link)) if process.routes.contains(&link) => {
-                process.node.received_datagram(link, &body, now);
             }
             (Packet::Frame(body), Some(link)) => process.node.received(link, &body, now),
             (Packet::Progress, Some(link)) => process.node.progressed(link, now),
@@ -222,14 +224,7 @@ impl World {
                 process.unbind(link);
                 process.node.closed(link, now);
             }
-            (Packet::Datagram(_), _) | (_, None) => {}
-        }
-    }
-
-    fn add_route(&self, process: &mut NodeProcess, link: LinkId, remote: Identity) {
-        if let Some(path) = self.setup.datagrams.filter(|_| remote.role == Role::Node) {
-            process.routes.insert(link);
-            process.node.allow_datagrams(link, path.longest);
+            (_, None) => {}
         }
     }
 
@@ -257,11 +252,6 @@ impl World {
                 Some(Output::Frame(link, body)) => {
                     if let Some(socket) = process.socket(link) {
                         self.send(socket, Packet::Frame(body));
-                    }
-                }
-                Some(Output::Datagram(link, body)) => {
-                    if let Some(socket) = process.socket(link) {
-                        self.send_datagram(socket, body);
                     }
                 }
                 Some(Output::Complete(ticket, done)) => self.job_ended(ticket, done),

@@ -11,7 +11,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
 use crate::host::{COORDINATORS, Host, MOST_NODES, MOST_SERVERS};
-use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
+use crate::plan::{Fault, Load, Plan, Setup, Who};
 use crate::scenes::{self, Author, Story};
 use crate::slowness::{Course, Slowness};
 
@@ -74,7 +74,7 @@ impl Theme {
         let own: &[Story] = match self {
             Self::Calm if dice.percent(30) => return vec![reshape, flood, damage],
             Self::Calm => {
-                return vec![reshape, reshape, burst, flood, drain, election, blocked_datagrams];
+                return vec![reshape, reshape, burst, flood, drain, election, another_burst];
             }
             Self::Promise | Self::Cuts => return vec![reshape, burst],
             Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
@@ -224,8 +224,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         cost: dice.spread(MICRO, 500 * MICRO),
         work: if dice.percent(20) { dice.spread(MICRO, 10 * MICRO) } else { 0 },
         bandwidth: None,
-        datagrams: dice.percent(80).then(|| datagrams(dice)),
-        wide_batches: dice.percent(50),
+        wide_batches: skip_unused(dice).percent(50),
         drift: dice.percent(60),
         old_servers: 0,
         reckless: theme == Theme::Reckless,
@@ -256,14 +255,6 @@ fn large(usual: Setup, dice: &mut Dice) -> Setup {
         policy: Policy::Planner,
         cost: dice.spread(100 * MICRO, 1000 * MICRO),
         ..usual
-    }
-}
-
-fn datagrams(dice: &mut Dice) -> Datagrams {
-    Datagrams {
-        longest: dice.pick(&[120, 400, 1420, 1420, 1420, 16_304]),
-        loss_percent: dice.pick(&[0, 0, 1, 5, 30]),
-        stray_percent: dice.pick(&[0, 0, 1, 10]),
     }
 }
 
@@ -322,4 +313,12 @@ pub fn region_bytes(setup: &Setup, load: &Load, slack: u64) -> u64 {
 
     let sharers = (setup.servers as u64 - 1).max(2);
     FIRST_EXTENT + (2 * slack * segments).div_ceil(sharers) * segment
+}
+
+/// Makes draws that nothing uses. Without them, the seeds that tests name would stand for other plans.
+fn skip_unused(dice: &mut Dice) -> &mut Dice {
+    if dice.percent(80) {
+        _ = [6, 5, 4].map(|bound| dice.below(bound));
+    }
+    dice
 }

@@ -99,6 +99,7 @@ impl Node {
                     self.clock_heard(Witness::Server(server), Moment(word_at(word)), asked);
                 }
             }
+            Purpose::Load => result.into_iter().for_each(|word| self.gauge.heard(ctx, word)),
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Write(id, slot)) => {
                 let record = record(at);
