@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, on, plan};
 
 /// Clients write a pool over that is about half full.
 pub fn overwrites(seed: u64) -> Plan {
@@ -99,6 +99,16 @@ fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
         "{:#?}",
         tally.counts
     );
+}
+
+/// Stewards are paused as they relocate, for so long that their passes are overdue.
+pub fn paused_in_passes(seed: u64) -> Plan {
+    let mut plan = overwrites(seed);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (64 << 10, 4 << 20);
+    (plan.load.keys, plan.load.hot_keys) = (2500, 2500);
+    let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
+    plan.scenes = Vec::from_iter((0..5000).step_by(500).map(|ms| on(ms, Cue::Relocate, &paused)));
+    plan
 }
 
 /// Shards move faster than a pass over the victims ends.

@@ -236,7 +236,7 @@ rules! {
     move_if_unchanged: MoveIfUnchanged, overwrites;
     walk_for_unlisted: WalkForUnlisted, overwrites_with_little_memory;
     cleaned_in_tables: CleanedInTables, overwrites;
-    cut_pass_leaves_victims: CutPassLeavesVictims, crate::cleaning::one_slow_steward;
+    cut_pass_leaves_victims: CutPassLeavesVictims, crate::cleaning::paused_in_passes;
     heir_owes_victims: HeirOwesVictims, crate::cleaning::restless_shards;
     cleaned_as_of_map: CleanedAsOfMap, crate::cleaning::restless_shards;
     bound_checks: BoundChecks, misplaced_cells;
