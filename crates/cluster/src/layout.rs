@@ -120,7 +120,8 @@ impl Layout {
                 .optional("--redis", process.redis)
                 .optional("--password-file", manifest.password_file.as_deref().map(Path::display)),
             Role::Coordinator => {
-                line.0.extend(spec.ledger.iter().map(|it| format!("--ledger-prefix={it}")));
+                let guarded = spec.ledger.iter().filter(|_| spec.guards_ledger);
+                line.0.extend(guarded.map(|it| format!("--ledger-prefix={it}")));
                 line.flag("--id", process.index)
                     .optional("--data", process.data.as_deref().map(Path::display))
                     .flag("--memory-servers", self.addresses(Role::MemoryServer).join(","))

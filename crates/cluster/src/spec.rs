@@ -81,6 +81,8 @@ pub struct Spec {
     pub expected_keys: Option<u64>,
     /// The prefixes that a ledger follows. With none, there is no ledger.
     pub ledger: Vec<String>,
+    /// Whether the coordinators are told those prefixes. Those of 0.5.1 and earlier have no flag for that.
+    pub guards_ledger: bool,
     /// Appended to the command of every process of a role.
     pub flags: BTreeMap<Role, Vec<String>>,
     /// By role and index. It may name processes that are added later.
@@ -107,6 +109,7 @@ impl Spec {
             segment_bytes: 4 << 20,
             expected_keys: None,
             ledger: Vec::new(),
+            guards_ledger: true,
             flags: BTreeMap::new(),
             setups: BTreeMap::new(),
             node_command: None,

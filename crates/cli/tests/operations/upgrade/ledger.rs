@@ -38,7 +38,7 @@ const FIRST: [&str; 4] = ["set budget:1", "set budget:2", "spend budget:1", "del
 
 fn with_a_spend_and_a_delete(release: Release) -> Local {
     let local = release.cluster_with("planner", |spec| {
-        (spec.shards, spec.ledger) = (1, vec!["budget:".into()]);
+        (spec.shards, spec.ledger, spec.guards_ledger) = (1, vec!["budget:".into()], false);
     });
     let mut redis = local.redis(0);
     ["budget:1", "budget:2"].into_iter().for_each(|key| redis.set(key, 1000).unwrap());
