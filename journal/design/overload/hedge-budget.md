@@ -18,7 +18,7 @@ A bare ping between those machines had a p99 of 14 to 73 ms, so 10 ms of silence
 
 ## What was built
 
-- **One token bucket** (`channel/budget.rs`). Traffic earns a 25th of its weight, which is its bytes and 256 for each verb. Every repeat pays.
+- **One token bucket** (`channel/budget.rs`). Traffic earns a 32nd of its weight, which is its bytes and 256 for each verb. Every repeat pays.
 - **The wait follows the link** (`channel/pool/tail.rs`). A hedge waits for about the 97th percentile of that link's round trips. A server counts as gone after four times that, within 10 and 100 ms, and only then are its reads moved beyond the budget.
 - **New reads still avoid a server after 2 to 5 ms,** and an owner as soon as before. That sends nothing twice, so it needs no budget.
 
@@ -37,5 +37,7 @@ The simulator ran three bidders at 1,500 auctions a second each, on the cloud ne
 
 **Two wrong guesses.** We took the 10 ms for the main cause. In this overload 77% of the repeats were of questions to owners: late servers sent the reader to the owners, whose answers came through the same full port.
 And a bucket of fixed size, which a busy node needs for what is under way on one link, was seconds' worth of hedges for a slow one.
+
+A 25th was tried first. With the bucket and the servers that were gone, that came to 5.07% of the verbs in one run.
 
 With no overload, the auctions' p50 and p99 were 11.0 and 50 ms before, and 11.3 and 52 after the first step.

@@ -10,10 +10,10 @@ use crate::pace::Rate;
 
 /// So much traffic earns one part of extra. Hedges earn too, and what waits for a server that is gone is repeated
 /// beyond the budget, so this keeps them under a twentieth.
-const SHARE: usize = 25;
+const SHARE: usize = 32;
 /// What a request weighs beside its bytes, since a server takes as long over it as over copying these.
 const REQUEST_BYTES: usize = 256;
-/// The bucket holds what this fraction of a second earns. That is 10 ms of all traffic, and so more than is under way
+/// The bucket holds what this fraction of a second earns. That is 8 ms of all traffic, and so more than is under way
 /// on one link when it stops.
 const FRACTION: usize = 4;
 /// At any rate, it holds a long batch of the log.
@@ -80,7 +80,7 @@ mod tests {
                 budget.review(Moment(0) + Duration::from_micros(10 * nth));
                 hedges += hedge;
             }
-            assert!((40_000..50_000).contains(&hedges), "{hedges} of {bytes} bytes");
+            assert!((30_000..40_000).contains(&hedges), "{hedges} of {bytes} bytes");
         }
     }
 }
