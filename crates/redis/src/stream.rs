@@ -63,8 +63,9 @@ impl Stream {
             [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_RCVBUF, libc::SK_MEMINFO_DROPS]
                 .map(|field| memory[field as usize]);
         let window = words_of(socket, libc::IPPROTO_TCP, libc::TCP_INFO)[WINDOW_WORD];
-        // The window stays open while half of the buffer is free, and short segments keep it so for longer.
-        drops == 0 && (used < size / 2 || window >= OPEN_WINDOW)
+        // The window stays open while half of the buffer is free, and short segments keep it so for longer. Drops
+        // count probes and repeated segments too, so they matter only where the kernel shows no open window.
+        window >= OPEN_WINDOW || drops == 0 && used < size / 2
     }
 
     /// Whether a client that has only just been accepted can have sent commands.
@@ -175,5 +176,22 @@ mod tests {
         sender.set_write_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
         while sender.write(&[0; 4000]).is_ok() {}
         assert!(!stream.has_had_room());
+    }
+
+    #[test]
+    fn a_keep_alive_probe_is_no_sign_of_a_full_socket() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let sender = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = TcpStream::from_std(listener.accept().unwrap().0);
+        let probes = socket2::TcpKeepalive::new().with_time(std::time::Duration::from_secs(1));
+        socket2::SockRef::from(&sender).set_tcp_keepalive(&probes).unwrap();
+        let drops = || {
+            words_of(&socket, libc::SOL_SOCKET, libc::SO_MEMINFO)[libc::SK_MEMINFO_DROPS as usize]
+        };
+        for _ in (0..300).take_while(|_| drops() == 0) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        let shows_window = words_of(&socket, libc::IPPROTO_TCP, libc::TCP_INFO)[WINDOW_WORD] > 0;
+        assert!(!shows_window || Stream::Tcp(socket).has_had_room());
     }
 }

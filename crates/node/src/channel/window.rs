@@ -152,7 +152,9 @@ impl Control {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        if let Some(room) = target.checked_sub(round_trip - self.base + delay) {
+        if let Some(room) =
+            target.checked_sub(round_trip - self.base + delay).filter(|it| !it.is_zero())
+        {
             let earned = completed.max(part(share, passed.min(target), target));
             let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
             let most = 2 * in_flight + burst;
@@ -180,11 +182,13 @@ impl Control {
         let empty = self.base.saturating_sub(target).max(self.shortest);
         let queue = (excess.with_delay - empty).saturating_sub(target / 2);
         let queued = part(excess.completed, queue, now - excess.since);
+        // A cut that has not taken effect yet says nothing of whose the queue is.
+        let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + burst);
         self.size = self.size.min(in_flight.saturating_sub(queued));
-        if excess.cuts == FUTILE_CUTS {
+        if cuts > FUTILE_CUTS {
             self.base = excess.round_trip;
         }
-        *excess = fresh((excess.cuts + 1) % (FUTILE_CUTS + 1));
+        *excess = fresh(cuts % (FUTILE_CUTS + 1));
     }
 }
 

@@ -10,7 +10,6 @@ mod lookup;
 mod orphans;
 mod scan;
 mod shared_reads;
-mod shedding;
 mod stalled;
 mod write;
 
@@ -34,7 +33,6 @@ use self::lines::Lines;
 use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
-use self::shedding::Shedding;
 use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
@@ -87,7 +85,9 @@ pub struct Origin {
     batches: usize,
     admissions: [Admission; CLASSES],
     quota: Quota,
-    shedding: Shedding,
+    /// The share of batches that the reader refuses for an overload, and the part of a write that is due to be refused.
+    pub excess: f32,
+    owed_refusals: f32,
     /// As of the last round.
     is_saturated: bool,
     stalls: Stalls,
@@ -193,21 +193,6 @@ impl Origin {
         ctx.scheduler.job_arrived(self.jobs.len() + self.with_reader.batches, ctx.now, deadline);
     }
 
-    /// Whether an overload leaves room for a new batch, here or in the reader.
-    #[inline]
-    pub fn takes_batch(&mut self, lookups: &Lookups, now: Moment, deadline: Moment) -> bool {
-        let deep = if lookups.depth() > SHALLOW {
-            self.admissions[Class::Deep].weight() + self.with_reader.deep
-        } else {
-            0
-        };
-        self.shedding.takes_batch(
-            deadline - now,
-            self.admissions[Class::Light].weight() + self.with_reader.shallow + deep,
-            now,
-        )
-    }
-
     /// Does what does not wait for a round.
     pub fn poll(&mut self, ctx: &mut Context) {
         if ctx.now >= self.next_deadline {
@@ -224,15 +209,8 @@ impl Origin {
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
         let (mut any, mut started) = (self.send_writes(ctx), 0);
         self.set_stalled_aside(ctx);
-        let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
-        let [others, deep] = &mut self.admissions;
-        self.shedding.watch(
-            queueing,
-            others.weight() + deep.weight() + self.with_reader.shallow + self.with_reader.deep,
-            ctx.now,
-        );
         let is_congested = ctx.pool.is_congested(ctx.now);
-        (others.held_back, deep.held_back) = (is_congested, is_congested);
+        self.admissions.iter_mut().for_each(|it| it.held_back = is_congested);
         self.is_saturated = ctx.is_saturated();
         // A steward works in bursts, and a round that meets one says nothing of whether it keeps up.
         let behind = !std::mem::take(&mut ctx.has_caught_up) && behind;

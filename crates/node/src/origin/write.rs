@@ -32,6 +32,8 @@ use crate::{Deadline, Done, Job, Ticket};
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
 /// What a write costs in credit beside its length: its framing, and its reply.
 const OVERHEAD: usize = 64;
+/// To refuse any of so few writes under way would relieve nothing.
+const FEW: usize = 16;
 /// So many writes wait for memory together.
 const STRIDE: usize = 32;
 
@@ -54,7 +56,7 @@ pub enum Unsent {
 }
 
 impl Origin {
-    /// Accepts a write, or ends it at once if `open` is false.
+    /// Accepts a write, or ends it at once if `open` is false or the node is overloaded.
     #[inline]
     pub fn submit_write(
         &mut self,
@@ -68,6 +70,7 @@ impl Origin {
         ctx.counters.writes += 1;
         // Deletes must not yield while puts wait for the space that they would free.
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
+        let open = open && !(write.patience == 0 && self.sheds_write());
         let work = Work::Write(Writing { write, shard: None, steward: None, in_doubt });
         if !open {
             return self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
@@ -76,6 +79,18 @@ impl Origin {
         self.insert(ctx, id, Running { ticket, arrived: ctx.now, deadline, pass: None, work });
         self.new_writes.push(id);
         self.writes += 1;
+    }
+
+    /// In an overload, live writes are refused in the same proportion as batches. They would otherwise take the time of all lookups.
+    #[inline]
+    fn sheds_write(&mut self) -> bool {
+        if self.excess == 0.0 || self.writes < FEW {
+            return false;
+        }
+        self.owed_refusals += self.excess;
+        let sheds = self.owed_refusals >= 1.0;
+        self.owed_refusals -= f32::from(sheds);
+        sheds
     }
 
     /// Sends the writes that there is credit for, the oldest first. Says whether it had any to try.

@@ -7,26 +7,33 @@ use hotshard_format::ids::ServerId;
 use hotshard_format::time::Moment;
 
 use super::health::SILENT;
-use super::server::LEAST_WINDOW;
 use super::{Pool, Server, Token};
 
 /// One record of this size fills the smallest window of a link, so a bound for each link is too loose.
 pub const BULKY: u32 = 128 << 10;
 /// Queues this long have taken all of an auction's time.
 const SATURATED: Duration = Duration::from_millis(10);
+/// The bounds on the queue that reads may make on a link. A node's own turns take about the least, and switches hold the most.
+const TARGETS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
 
 impl<T: Token> Pool<T> {
-    /// Whether the server is ready, and owes under half of what it may be asked for.
-    pub fn is_half_empty(&self, id: ServerId) -> bool {
-        let server = self.position(id).map(|at| &self.servers[at]);
-        server.is_some_and(|it| it.ready && it.short_of_half() > 0)
+    /// Sets the queue that windows keep to, for batches that may wait this long, of which they stand in two. A node's own
+    /// `lag` delays every reply, whatever the window.
+    pub fn keep_queues_to(&mut self, patience: Duration, lag: Duration) {
+        self.target = (patience / 2).clamp(TARGETS.0, TARGETS.1) + 2 * lag;
     }
 
-    /// The bytes that the reader may ask a server for. It fills only half of a link that has a queue, since
+    /// Whether the server is ready, and its window is not full.
+    pub fn has_room(&self, id: ServerId) -> bool {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.is_some_and(|it| it.ready && it.room() > 0)
+    }
+
+    /// The bytes that the reader may ask a server for. It keeps to the window of a link that has a queue, since
     /// full links hold back the origin's jobs and the reads that writes need.
     pub fn room(&self, id: ServerId) -> usize {
         let server = self.position(id).map(|at| &self.servers[at]);
-        server.filter(|it| it.queueing() >= SATURATED / 2).map_or(usize::MAX, Server::short_of_half)
+        server.filter(|it| it.queueing() >= SATURATED / 2).map_or(usize::MAX, Server::room)
     }
 
     /// Whether new lookups should wait. One full link is no reason, since the other replicas can be
@@ -70,18 +77,18 @@ impl<T: Token> Pool<T> {
         ready.map(|server| server.backlog.standing()).max().unwrap_or_default()
     }
 
-    /// The bytes of large reads or of pages that may be on their way: what the links lately brought in 50 ms.
+    /// The bytes of lookups or of pages that may be on their way: what the links hold together.
     #[inline]
     pub fn bulk_window(&self) -> usize {
         let ready = self.servers.iter().filter(|server| server.ready);
-        2 * ready.map(|server| server.replies.size(LEAST_WINDOW)).sum::<usize>().max(LEAST_WINDOW)
+        ready.map(Server::window).sum::<usize>().max(1)
     }
 
     /// Whether a bulky record must wait. Lookups overstep their window by one record at most, so they
     /// cannot keep other readers out, and neither can a server that has stopped.
     #[inline]
     pub(super) fn lacks_room_for(&self, length: u32) -> bool {
-        let owed = self.servers.iter().filter(|it| !it.silent).map(|it| it.replies.in_flight());
+        let owed = self.servers.iter().filter(|it| !it.silent).map(|it| it.owed);
         length >= BULKY && owed.sum::<usize>() >= self.bulk_window() + MAX_VALUE
     }
 }

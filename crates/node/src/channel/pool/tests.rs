@@ -29,7 +29,10 @@ impl Pool<Purpose> {
         for millis in std::iter::once(1).chain([millis; 200]) {
             server.push(&[Verb::Read { offset: 0, length: bytes }], Purpose::Nothing);
             server.depart(server.pulse.heard);
-            server.answered(server.pulse.heard + Duration::from_millis(millis));
+            server.answered(
+                Duration::from_millis(10),
+                server.pulse.heard + Duration::from_millis(millis),
+            );
         }
         pool
     }
@@ -52,7 +55,7 @@ fn a_new_member_does_not_regain_a_server_just_because_that_is_marked_up() {
 
 /// The reader goes on there, so the lookups that it refers to the origin would never get their turn.
 #[test]
-fn distant_links_are_congested_only_once_they_have_queues() {
+fn distant_links_are_full_only_once_they_have_queues() {
     let at = |millis| Moment::default() + Duration::from_millis(millis);
     for (least, queue) in [1, 20, 35, 100].into_iter().flat_map(|it| [(it, 8), (it, 35)]) {
         let mut pool = Pool::<Purpose>::default();
@@ -62,11 +65,12 @@ fn distant_links_are_congested_only_once_they_have_queues() {
                 server.push(&[Verb::Read { offset: 0, length: 100_000 }], Purpose::Nothing);
                 server.depart(at(millis));
                 if millis == least || millis > least + queue {
-                    server.answered(at(millis));
+                    server.answered(Duration::from_millis(10), at(millis));
                 }
             }
         }
-        assert_eq!(pool.is_congested(at(1000)), queue > 25, "{least} ms and a queue of {queue}");
+        assert_eq!(pool.has_room(ServerId(0)), queue < 10, "{least} ms and a queue of {queue}");
+        assert!(queue > 10 || !pool.is_congested(at(1000)), "{least} ms");
     }
 }
 
@@ -81,7 +85,7 @@ fn a_silence_is_judged_by_the_links_own_round_trips() {
             server.depart(now);
             if nth < 1009 {
                 now = now + Duration::from_millis(if nth % 10 == 0 { every_tenth } else { 1 });
-                server.answered(now);
+                server.answered(Duration::from_millis(10), now);
             }
         }
         server.slow = true;

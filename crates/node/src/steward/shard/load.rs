@@ -22,7 +22,7 @@ pub fn bulk_rate(ctx: &Context) -> u64 {
 /// Whether more than a few of the shard's pages may be on their way. A fixed number would let a network's round trip
 /// set the pace.
 pub fn links_have_room(ctx: &Context, id: ShardId) -> bool {
-    ctx.shard(id).tables.replicas.iter().all(|table| ctx.pool.is_half_empty(table.server))
+    ctx.shard(id).tables.replicas.iter().all(|table| ctx.pool.has_room(table.server))
 }
 
 #[derive(Default)]
