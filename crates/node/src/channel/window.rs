@@ -42,12 +42,6 @@ impl<const MILLIS: u64> Window<MILLIS> {
     pub fn size(&self, least: usize) -> usize {
         self.carried.max(least)
     }
-
-    /// Whether what is in flight fills the window `times` over. `least` is its smallest size.
-    #[inline]
-    pub fn is_full(&self, least: usize, times: usize) -> bool {
-        self.in_flight >= self.size(least) * times
-    }
 }
 
 /// A queue *stands* once every sample has shown it for this long, as in CoDel. Jitter and the pauses of a busy
@@ -213,7 +207,7 @@ mod tests {
         fn settles_at(&mut self, micros: u64, lump: usize) -> u128 {
             let mut round_trip = Duration::ZERO;
             for _ in 0..100_000 / lump.min(1000) {
-                while !self.window.is_full(PIECE, 1) {
+                while self.window.in_flight() < self.window.size(PIECE) {
                     self.window.sent(PIECE);
                     self.sent.push_back(self.now);
                 }
