@@ -1,5 +1,7 @@
 # Datagrams between nodes
 
+> Replaced by [transport](transport.md). All frames now take TCP.
+
 Date: 2027-01-06
 
 ## The problem
