@@ -348,7 +348,7 @@ impl Session {
                 self.dial.works();
             }
         }
-        self.take_confirmation(confirmed, now);
+        self.take_confirmation(confirmed);
         if !bare {
             self.due = self.due.min(now + CONFIRM);
             if number <= self.received {
@@ -365,7 +365,7 @@ impl Session {
         self.due = self.due.min(now + CONFIRM);
     }
 
-    fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
+    fn take_confirmation(&mut self, confirmed: u64) {
         while self.confirmed < confirmed {
             let Kept { mut bytes, at, .. } = self.kept.pop_front().expect("the frame was sent");
             (self.confirmed, self.kept_bytes) = (self.confirmed + 1, self.kept_bytes - bytes.len());
