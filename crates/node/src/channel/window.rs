@@ -42,12 +42,6 @@ impl<const MILLIS: u64> Window<MILLIS> {
     pub fn size(&self, least: usize) -> usize {
         self.carried.max(least)
     }
-
-    /// Whether what is in flight fills the window `times` over. `least` is its smallest size.
-    #[inline]
-    pub fn is_full(&self, least: usize, times: usize) -> bool {
-        self.in_flight >= self.size(least) * times
-    }
 }
 
 /// A queue *stands* once every sample has shown it for this long, as in CoDel. Jitter and the pauses of a busy
@@ -152,7 +146,9 @@ impl Control {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        if let Some(room) = target.checked_sub(round_trip - self.base + delay) {
+        if let Some(room) =
+            target.checked_sub(round_trip - self.base + delay).filter(|it| !it.is_zero())
+        {
             let earned = completed.max(part(share, passed.min(target), target));
             let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
             let most = 2 * in_flight + burst;
@@ -180,11 +176,13 @@ impl Control {
         let empty = self.base.saturating_sub(target).max(self.shortest);
         let queue = (excess.with_delay - empty).saturating_sub(target / 2);
         let queued = part(excess.completed, queue, now - excess.since);
+        // A cut that has not taken effect yet says nothing of whose the queue is.
+        let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + burst);
         self.size = self.size.min(in_flight.saturating_sub(queued));
-        if excess.cuts == FUTILE_CUTS {
+        if cuts > FUTILE_CUTS {
             self.base = excess.round_trip;
         }
-        *excess = fresh((excess.cuts + 1) % (FUTILE_CUTS + 1));
+        *excess = fresh(cuts % (FUTILE_CUTS + 1));
     }
 }
 
@@ -209,7 +207,7 @@ mod tests {
         fn settles_at(&mut self, micros: u64, lump: usize) -> u128 {
             let mut round_trip = Duration::ZERO;
             for _ in 0..100_000 / lump.min(1000) {
-                while !self.window.is_full(PIECE, 1) {
+                while self.window.in_flight() < self.window.size(PIECE) {
                     self.window.sent(PIECE);
                     self.sent.push_back(self.now);
                 }
