@@ -34,7 +34,9 @@ def with_frozen(servers):
             coordinator.term()
             coordinator.start()
             rig.sleep(1.2)
-        other.surely([("HS.SPEND", key, 400, "auction") for key in KEYS])
+        # No write can commit on one server.
+        spent = 400 if servers < 2 else 0
+        other.surely([("HS.SPEND", key, spent, "auction") for key in KEYS if spent])
         subprocess.run(["nft", CUT % f"{rig.SERVER + max(1, servers)}-{rig.SERVER + 2}"], check=True)
         for clocks in reversed(frozen):
             clocks.thaw()
@@ -42,7 +44,8 @@ def with_frozen(servers):
         subprocess.run(["nft", "delete table ip cut"], check=True)
         applied = sum([client.read() for _ in range(16)].count("OK") for client in clients)
         left = other.surely([("GET", key) for key in KEYS])
-    return left != [b"600"] * len(KEYS), f"{applied} of 64 old SETs applied, and {left.count(b'1000')} of 8 spends are undone"
+    wrong = sum(value != b"%d" % (1000 - spent) for value in left)
+    return applied + wrong > 0, f"{applied} of 64 old SETs applied, and {wrong} of 8 spends are undone"
 
 
 def case(control):
