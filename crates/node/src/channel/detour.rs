@@ -16,6 +16,9 @@ use super::session::{Peer, Session};
 use crate::pace::Every;
 
 const BETWEEN_CALLS: Duration = Duration::from_millis(20);
+/// The wait between two copies of frames that stay unconfirmed doubles from [`MISSED`] up to this. The peer's port may
+/// be full and not cut, and then each copy makes it worse.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(640);
 
 #[derive(Debug, Default)]
 pub struct Detour {
@@ -27,6 +30,10 @@ pub struct Detour {
     called: (Moment, Moment),
     /// How many frames the peer has confirmed, and since when the next has been owed.
     confirmed: (u64, Moment),
+    /// The last frame of the last such copy, when that was made, and how long the next must wait.
+    copied: (u64, Moment, Duration),
+    /// The relay is yet to get the frames that left before the detour began.
+    pub(super) lacks_earlier: bool,
     calling: Every,
     calls: usize,
 }
@@ -80,14 +87,46 @@ impl Session {
             self.detour.confirmed = (self.confirmed, now);
         }
         let carries = self.detour.via.is_some() && now - self.detour.confirmed.1 < MISSED;
-        if is_needed && !carries && offered.is_some() {
+        let (last, copied_at, backoff) = self.detour.copied;
+        let backoff = if self.confirmed >= last { Duration::ZERO } else { backoff };
+        if is_needed && !carries && offered.is_some() && now - copied_at >= backoff {
             (self.detour.via, self.detour.confirmed.1) = (offered, now);
-            self.stream_anew(now);
+            self.detour.copied =
+                (self.last_number(), now, (2 * backoff).clamp(MISSED, LONGEST_BACKOFF));
+            (self.detour.lacks_earlier, self.last_heard) = (true, now);
+            self.send_alone();
             return Some(Step::Turned);
         }
         (is_missed && has_steward && self.detour.calling.due(now, BETWEEN_CALLS)).then(|| {
             self.detour.calls += 1;
             Step::Call(self.detour.calls + self.peer.seat.index())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::RequestId;
+    use hotshard_format::peer::Message;
+
+    use super::*;
+    use crate::channel::session::Terms;
+
+    #[test]
+    fn relays_that_come_and_go_get_few_copies_and_the_link_none() {
+        let (mut session, mut on_link, mut copied) =
+            (Session::new(Peer::default(), Moment(0)), 0, Vec::new());
+        (0..100).for_each(|_| session.send(&Message::Refused(RequestId(0))));
+        for millis in (0..2000).step_by(20) {
+            let now = Moment(0) + Duration::from_millis(millis);
+            session.detour.came_by(Peer::default(), true, now);
+            session.steer(true, now);
+            copied.extend((!session.earlier_for_relay().is_empty()).then_some(millis));
+            session.flush(Terms { now, ..Terms::default() }, |bytes| {
+                on_link += usize::from(bytes.len() > 200)
+            });
+            session.detour.via = None;
+        }
+        assert_eq!((on_link, &copied[..]), (1, &[60, 220, 540, 1180, 1820][..]));
     }
 }

@@ -341,7 +341,7 @@ impl Peers {
         while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now) {
             let session = self.by_seat[seat].as_mut().expect("only sessions are on the agenda");
             let (peer, link, via) = (session.peer, session.dial.open(), session.detour.via);
-            let mut around = Vec::new();
+            let mut around = session.earlier_for_relay();
             let for_copies = session.is_for_copies();
             session.flush(terms, |bytes| {
                 counters.peer_frames += 1;

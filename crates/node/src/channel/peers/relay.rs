@@ -6,7 +6,8 @@ use hotshard_format::time::Moment;
 
 use super::{Peers, touch};
 use crate::channel::detour::Step;
-use crate::channel::session::Peer;
+use crate::channel::heartbeat::MISSED;
+use crate::channel::session::{Peer, Session};
 
 impl Peers {
     /// The members that are reached through a relay.
@@ -14,10 +15,12 @@ impl Peers {
         self.all().filter(|it| it.detour.via.is_some()).map(|it| it.peer.incarnation).collect()
     }
 
-    /// Passes on a call or frames as their relay.
+    /// Passes on a call or frames as their relay. Frames are dropped while its own wait for long, or they would
+    /// gather here without bound.
     pub fn relay(&mut self, from: Peer, to: Incarnation, frames: &[u8], now: Moment) {
         let onward = self.named(to).and_then(|to| self.session(to));
-        if let Some(onward) = onward.filter(|it| it.can_relay(now)) {
+        let has_room = |it: &Session| frames.is_empty() || it.lag(now) < MISSED;
+        if let Some(onward) = onward.filter(|it| it.can_relay(now) && has_room(it)) {
             onward.send(&Message::Relayed(from.incarnation, frames));
         }
     }

@@ -321,15 +321,26 @@ impl Session {
         self.streamed = self.kept.len();
     }
 
-    /// Starts over on a new link.
+    /// Starts over on a new link, which carries all frames that are not confirmed once more.
     pub fn reconnected(&mut self, now: Moment) {
-        self.stream_anew(now);
+        (self.streamed, self.due, self.last_heard) = (0, now, now);
         self.heartbeat.pulse.heard = now;
     }
 
-    /// Has the stream carry all frames that are not confirmed once more.
-    pub(super) fn stream_anew(&mut self, now: Moment) {
-        (self.streamed, self.due, self.last_heard) = (0, now, now);
+    /// The unconfirmed frames that a new relay lacks, and that the next flush will not give. The link has them already.
+    #[inline]
+    pub(super) fn earlier_for_relay(&mut self) -> Vec<Vec<u8>> {
+        if !std::mem::take(&mut self.detour.lacks_earlier) {
+            return Vec::new();
+        }
+        let mut pieces: Vec<Vec<u8>> = Vec::new();
+        for Kept { bytes, .. } in self.kept.range(..self.streamed) {
+            match pieces.last_mut().filter(|it| it.len() + bytes.len() <= JOINED_BYTES) {
+                Some(piece) => piece.extend(bytes),
+                None => pieces.push(bytes.clone()),
+            }
+        }
+        pieces
     }
 
     /// Takes in a frame's head. Says whether to act on the frame, or `None` if it cannot be right.
