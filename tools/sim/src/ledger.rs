@@ -162,7 +162,7 @@ impl World {
         match (done, open.write.take()) {
             (Done::Write(result), Some(sent)) => {
                 if let Err(error) = result {
-                    self.note_error(&open, ticket, Some(self.shard_of(&sent.key)), error);
+                    self.note_error_of_write(&open, ticket, &sent, error);
                 }
                 let is_late = self.now() > open.deadline + GRACE && result != Err(Error::Unknown);
                 self.tally.add("writes answered past their deadlines", is_late.into());
@@ -232,6 +232,17 @@ impl World {
             .max(open.in_doubt)
             .max(busy_until)
             .max(self.paused_until(Host::Node(open.node)))
+    }
+
+    /// A key whose lost record a put has replaced still refuses ids, since it cannot tell them from those that it has
+    /// lost. The pool's bytes no longer show that, so it is no sign of a failed node. A loss must still explain it.
+    fn note_error_of_write(&mut self, open: &Open, ticket: Ticket, sent: &Sent, error: Error) {
+        let lacks_ids = error == Error::DataLoss
+            && sent.write.id().is_some()
+            && self.faults.excuses.replicas_lost;
+        let before = lacks_ids.then(|| self.ledger.last_failed.clone());
+        self.note_error(open, ticket, Some(self.shard_of(&sent.key)), error);
+        before.into_iter().for_each(|before| self.ledger.last_failed = before);
     }
 
     /// A count or a scan also needs the shards that have no key. So it is no sign of a failed node if it is
