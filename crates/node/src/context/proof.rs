@@ -29,8 +29,11 @@ use crate::context::asker::Asker;
 use crate::context::purpose::Purpose;
 use crate::context::tokens::{Fetch, Swap};
 
-/// How long the pool may take before the coordinators are asked too.
-const PATIENCE: Duration = Duration::from_millis(2);
+/// How long the pool may take before the coordinators are asked too: this long, and so many of its shortest round trips.
+/// On a slow network they would otherwise be asked in most cycles of every steward.
+const PATIENCE: (Duration, u32) = (Duration::from_millis(2), 3);
+/// No more of a round trip counts as the network's.
+const FARTHEST: Duration = Duration::from_millis(3);
 /// The least time between two such appeals.
 const BETWEEN_APPEALS: Duration = Duration::from_millis(1);
 /// The time between two rounds of asking for the servers' clocks alone.
@@ -56,6 +59,7 @@ struct Probe {
     /// It speaks for the requests before this one.
     end: u64,
     unanswered: SmallVec<[ServerId; 2]>,
+    patience: Duration,
 }
 
 /// Requests are numbered as they come.
@@ -183,7 +187,8 @@ impl Proofs {
         let read = [pool.fence_read()];
         let sent = (unanswered.iter())
             .all(|&id| read_clock(pool, id, now) && pool.send(id, &read, Purpose::Proof(number)));
-        self.probe = sent.then_some(Probe { number, end, unanswered });
+        let patience = PATIENCE.0 + pool.waits(now).0.min(FARTHEST) * PATIENCE.1;
+        self.probe = sent.then_some(Probe { number, end, unanswered, patience });
         true
     }
 
@@ -212,11 +217,33 @@ impl Proofs {
         let Some(wanted) = self.wanted.filter(|_| !self.lacks_time && !self.held.is_empty()) else {
             return Moment::NEVER;
         };
-        let patience = if self.probe.is_some() { PATIENCE + self.slack } else { INSTANT };
+        let patience = self.probe.as_ref().map_or(INSTANT, |probe| probe.patience + self.slack);
         (self.held_since().max(wanted) + patience).max(self.appealed + BETWEEN_APPEALS)
     }
 
     pub fn appealed(&mut self, now: Moment) {
         self.appealed = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::*;
+
+    #[test]
+    fn the_coordinators_are_not_asked_within_the_pools_usual_round_trip() {
+        // Its shortest round trip is 1 ms.
+        let (mut pool, mut proofs, now) =
+            (Pool::answering(8, 2), Proofs::default(), Moment(1 << 30));
+        proofs.hold(Held::Lookup(asker(), Fingerprint(1)), now);
+        proofs.plan(now, (now, Duration::ZERO));
+        assert!(proofs.probe(&mut pool, now, |_| Some(smallvec![ServerId(0)])));
+        assert_eq!(proofs.appeal_due() - now, Duration::from_millis(5));
+    }
+
+    fn asker() -> Asker {
+        Asker { peer: Default::default(), request: Default::default() }
     }
 }
