@@ -1,5 +1,6 @@
 //! Whether the pool could do without one of its servers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
@@ -22,6 +23,23 @@ fn limit_without(lost: &[ServerId], state: &State) -> f64 {
     let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
     let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
     for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
+}
+
+/// The share of the pool that the worst failure takes which could be repaired: the largest rack's, or else the
+/// largest server's.
+pub(super) fn share_at_risk(view: View) -> f64 {
+    let servers = || view.map.servers.iter().filter(|(_, row)| usable(row));
+    let bytes =
+        |ids: &[ServerId]| ids.iter().map(|id| view.map.servers[id].region_bytes).sum::<u64>();
+    let mut racks: BTreeMap<_, Vec<ServerId>> = BTreeMap::new();
+    servers().for_each(|(id, row)| racks.entry(row.berth.rack).or_default().push(*id));
+    let has_racks = !racks.contains_key(&None) && !view.state.racks_are_waived;
+    let rack = racks.into_values().max_by_key(|ids| bytes(ids)).filter(|_| has_racks);
+    let server = servers().max_by_key(|(_, row)| row.region_bytes).map(|(id, _)| vec![*id]);
+    let lost =
+        rack.into_iter().chain(server).find(|ids| view.stock.room_without(ids, &view.state) > 0);
+    let all: u64 = servers().map(|(_, row)| row.region_bytes).sum();
+    lost.map_or(0.0, |ids| bytes(&ids) as f64 / all as f64)
 }
 
 impl Stock {

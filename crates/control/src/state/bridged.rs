@@ -8,7 +8,7 @@
 //! a restore. Its members are dead, and their logs have yet to be recovered.
 
 use ciborium::Value;
-use hotshard_map::ClusterVersion;
+use hotshard_map::{Cleaning, ClusterVersion};
 
 use super::State;
 
@@ -32,6 +32,13 @@ fn modernise(state: &mut Value) {
     remove(state, "map.globals.rules");
     remove(state, "map.feed.restores.runs.*.overrules");
     insert(state, "map.globals.cluster_version", &ClusterVersion::FIRST);
+    for path in ["round", "map.globals.round", "tally.rounds_begun", "tally.rounds_finished"] {
+        remove(state, path);
+    }
+    insert(state, "victims", &State::default().victims);
+    insert(state, "map.globals.cleaning", &Cleaning::default());
+    insert(state, "tally.batches", &0);
+    insert(state, "tally.surveys", &0);
     for tables in ["tables", "draft"] {
         remove(state, &format!("map.shards.*.{tables}.is_accepted"));
         remove(state, &format!("map.shards.*.{tables}.is_doubted"));
