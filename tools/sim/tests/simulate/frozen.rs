@@ -71,11 +71,16 @@ pub fn frozen_giver(seed: u64) -> Plan {
 /// A steward stops for longer than the writes to it last, and the coordinators are paused, so it is not
 /// evicted. The writes are late on their way to it, or on their way from it to the pool.
 pub fn frozen_past_limits(seed: u64) -> Plan {
+    frozen_for(HURRIED, [0, 2, 20][seed as usize / 2 % 3] * MILLI, seed)
+}
+
+/// What was held up comes this `late` after it wakes.
+fn frozen_for(millis: u64, late: Nanos, seed: u64) -> Plan {
     let mut plan = plan(seed);
     plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
-    (plan.load.keys, plan.load.rate, plan.load.span) = (6, 1500, (HURRIED + 800) * MILLI);
+    (plan.load.keys, plan.load.rate, plan.load.span) = (6, 1500, (millis + 800) * MILLI);
     (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
-    let (stop, late) = (HURRIED * MILLI, [0, 2, 20][seed as usize / 2 % 3] * MILLI);
+    let stop = millis * MILLI;
     let (others, way) =
         [(Hosts::NODES, Way::In), (Hosts::only(Host::Server(0)), Way::Out)][seed as usize / 6 % 2];
     let mut acts = vec![
@@ -93,13 +98,25 @@ pub fn frozen_past_limits(seed: u64) -> Plan {
 /// It wakes to its own callers' writes, of which some change nothing, and then to late writes of the
 /// same keys. All that is before the pool can answer.
 pub fn frozen_before_own_writes(seed: u64) -> Plan {
-    let mut plan = frozen_past_limits(12 * seed + 2);
+    before_own_writes(HURRIED, 2 * MILLI, seed)
+}
+
+/// The same on few and busy keys. Every write that its origins had credit for has ended when it wakes, and
+/// comes before it finds the pool late.
+pub fn frozen_just_before_own_writes(seed: u64) -> Plan {
+    let mut plan = before_own_writes(HURRIED + 100, 300 * MICRO, seed);
+    (plan.load.keys, plan.load.rate) = (20, 6000);
+    plan
+}
+
+fn before_own_writes(millis: u64, late: Nanos, seed: u64) -> Plan {
+    let mut plan = frozen_for(millis, late, 12 * seed + 2);
     (plan.load.keys, plan.load.filled_percent) = (200, 0);
     (plan.load.write_percent, plan.load.delete_percent) = (70, 60);
     let hold = Fault::Hold {
         others: Hosts::ALL.without(Hosts::NODES),
         way: Way::In,
-        span: (HURRIED + 10) * MILLI,
+        span: (millis + 10) * MILLI,
     };
     plan.scenes[0].acts.push((0, Who::Subject, hold));
     plan

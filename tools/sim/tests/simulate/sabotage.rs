@@ -11,8 +11,8 @@ use crate::floors::{
     steward_alone_with_a_circle, table_lost_in_a_replay,
 };
 use crate::frozen::{
-    frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
-    frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
+    frozen_among_old_servers, frozen_direct_reader, frozen_giver, frozen_in_a_move,
+    frozen_just_before_own_writes, frozen_owner, frozen_past_expiry, frozen_past_limits,
     frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
     frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, guest_frozen_with_the_pool,
     lost_invalidation, steward_frozen_with_the_pool,
@@ -309,7 +309,7 @@ rules! {
     wall_bound: WallBound, frozen_reader_of_expired_keys;
     renew_after_leap: RenewAfterLeap, guest_frozen_with_the_pool;
     missed_time: MissedTime, frozen_past_limits;
-    proof_for_writes: ProofForWrites, frozen_before_own_writes;
+    proof_for_writes: ProofForWrites, frozen_just_before_own_writes;
     time_from_pool: TimeFromPool, frozen_with_coordinators;
     shown_clock: ShownClock, frozen_among_old_servers;
     old_witness: OldWitness, frozen_while_coordinators_restart;
