@@ -32,7 +32,7 @@ pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Ve
         let lacks = [
             for_pool(rack, view),
             for_coordinators(rack, view).or_else(|| for_leases(rack, status, view)),
-            for_nodes(rack, status, view),
+            for_nodes(rack, status, view).or_else(|| for_cleaning(rack, status, view, leader)),
         ];
         advice
             .extend(lacks.into_iter().flatten().map(|lack| format!("without rack {rack}, {lack}")));
@@ -73,6 +73,18 @@ fn for_pool(rack: Rack, view: View) -> Option<String> {
             format!("the pool would hold {excess} MiB too much; add memory servers elsewhere, or delete keys")
         })
     }
+}
+
+/// Data that fits is of no use if cleaning then falls behind the puts.
+fn for_cleaning(rack: Rack, status: &Status, view: View, leader: &Leader) -> Option<String> {
+    let servers = view.map.servers.keys().copied();
+    let lost = Vec::from_iter(servers.filter(|id| view.map.rack_of(*id) == Some(rack)));
+    let nodes = status.node_list.iter().filter(|node| node.alive && node.index_budget > 0);
+    let left = nodes.filter(|node| node.rack != Some(rack)).count() as u64;
+    let more = leader.cleaner.stewards_needed_without(&lost, view).saturating_sub(left);
+    (more > 0).then(|| {
+        format!("cleaning would not keep up with the present puts; add memory servers, or {more} nodes that take shards, elsewhere")
+    })
 }
 
 fn for_coordinators(rack: Rack, view: View) -> Option<String> {

@@ -15,6 +15,17 @@ use crate::pool::usable;
 use crate::view::View;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
+/// The seconds of a steward's thread that a put and a relocation take, as measured with records of 400 bytes.
+const COSTS: (f64, f64) = (2.0e-6, 1.3e-6);
+/// The share of that thread which they may have. Lookups and repair need the rest.
+const BUSIEST: f64 = 0.6;
+
+/// The records that are moved for each put, if puts are spread evenly and sealed segments are this `full` on average.
+/// A segment decays exponentially, so the emptiest has the live share `d` for which `full = (d - 1) / ln d`.
+fn moves_for_put(full: f64) -> f64 {
+    let emptiest = (0..200).fold(0.0, |d: f64, _| ((d - 1.0) / full).exp());
+    emptiest / (1.0 - emptiest)
+}
 
 /// The most live data, in segments, with which the other servers hold two replicas of everything, have room
 /// to repair and clean, and take new keys. Drains, late servers, racks and the status all go by this.
@@ -81,6 +92,14 @@ impl Cleaner {
     /// It is negative if it holds too many already, and unknown until a survey that is due has ended.
     pub fn room_after_loss(&self, view: View) -> Option<i64> {
         self.room_without(view.state.pool.largest(view.map)?, view)
+    }
+
+    /// How many stewards the present puts and their cleaning would need without these servers. The pool is then
+    /// fuller, so each put costs more.
+    pub fn stewards_needed_without(&self, lost: &[ServerId], view: View) -> u64 {
+        let room = view.state.pool.room_without(lost, view.map, view.state.crew).max(1) as f64;
+        let moves = moves_for_put((live(view) / room).clamp(f64::EPSILON, DENSE));
+        (self.demand.records * (COSTS.0 + moves * COSTS.1) / BUSIEST).ceil() as u64
     }
 
     /// Whether only a survey can say if the pool could do without its largest server.

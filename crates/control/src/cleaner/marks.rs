@@ -34,25 +34,31 @@ const SAMPLE: Duration = Duration::from_millis(250);
 /// lumps and rise with the cleaner's own work, so a long lead would feed on itself.
 #[derive(Debug)]
 pub(super) struct Demand {
-    /// When, and the bytes stored by then.
-    sampled: (Awake, u64),
+    /// When, and the bytes and the records stored by then.
+    sampled: (Awake, [u64; 2]),
     rate: f64,
+    /// The records that those are.
+    pub records: f64,
 }
 
 impl Demand {
     pub fn new(view: View) -> Self {
-        Self { sampled: (view.awake, u64::MAX), rate: 0.0 }
+        Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0 }
     }
 
     pub fn sample(&mut self, view: View, totals: &Counters) {
-        let (at, stored) = self.sampled;
+        let (at, before) = self.sampled;
         if view.awake - at >= SAMPLE {
-            self.sampled = (view.awake, totals.stored_bytes);
-            let filled = totals.stored_bytes.saturating_sub(stored) as f64
-                / f64::from(view.map.settings.segment_bytes.max(1));
-            let rate = filled / (view.awake - at).as_secs_f64();
-            // It rises at once, and falls slowly.
-            self.rate = rate.max(self.rate + (rate - self.rate) * 0.3);
+            let stored = [totals.stored_bytes, totals.records.saturating_sub(totals.relocations)];
+            self.sampled = (view.awake, stored);
+            let [bytes, records] = [0, 1].map(|nth| {
+                stored[nth].saturating_sub(before[nth]) as f64 / (view.awake - at).as_secs_f64()
+            });
+            // Each rises at once, and falls slowly.
+            let follow = |old: f64, new: f64| new.max(old + (new - old) * 0.3);
+            self.rate =
+                follow(self.rate, bytes / f64::from(view.map.settings.segment_bytes.max(1)));
+            self.records = follow(self.records, records);
         }
     }
 

@@ -193,6 +193,22 @@ fn the_status_names_what_each_rack_would_take_with_it() {
     }
 }
 
+#[test]
+fn a_rack_cannot_be_lost_if_the_data_would_fit_but_cleaning_would_not_keep_up() {
+    let verdicts = [(20, 800.0), (55, 800.0), (55, 100.0)].map(|(percent, put_rate)| {
+        let shape = Shape { segments_per_server: 400, ..shape("abcdabcd") };
+        let mut cluster = filled(&shape, percent);
+        let racks = "abcd".chars().map(|name| name.to_string().parse().ok());
+        cluster.nodes.iter_mut().zip(racks).for_each(|(node, rack)| node.rack = rack);
+        cluster.world.records.put_rate = put_rate;
+        cluster.within(ms(120_000), |c| c.status().segments_cleaned > 0);
+        let advice = cluster.status().rack_advice.concat();
+        assert!(!advice.contains("the pool would hold"), "{advice}");
+        advice.contains("cleaning would not keep up")
+    });
+    assert_eq!(verdicts, [false, true, false]);
+}
+
 /// Each rack is one server, so both must change at the same fill.
 #[test]
 fn the_advice_on_racks_agrees_with_the_room_after_the_loss_of_a_server() {

@@ -18,6 +18,8 @@ const MISSED_FOR_RECORD: u32 = 16;
 const WALK_SECONDS: (f64, f64) = (0.01, 0.1);
 /// The least and the most bytes that are relocated in a second. The most is 400,000 records.
 const RELOCATION_RATES: (f64, f64) = (12e6, 150e6);
+/// A record here stands for many of this size.
+const USUAL_RECORD: u64 = 400;
 const OVERDUE: Duration = Duration::from_millis(200);
 
 struct Pass {
@@ -177,6 +179,7 @@ impl Steward {
                 // New keys go on too, as if the word were late, so that a pool can fill.
                 Space::Ample | Space::Crowded if self.append(key, map, world) => {
                     world.records.puts += 1;
+                    self.counters.records += u64::from(crate::model::RECORD_BYTES) / USUAL_RECORD;
                     self.counters.stored_bytes += u64::from(crate::model::RECORD_BYTES);
                 }
                 Space::Full => world.records.refused += 1,
