@@ -9,6 +9,15 @@ from connection import Connection, Refused
 STRIDE = 100
 
 
+def check(link: Connection, refused: list[tuple[int, Refused]]) -> Refused:
+    """Any other error, a hash that has changed all the same, or a `DEL` that fails too, is a worse bug than this one."""
+    for key, reply in refused:
+        rig.need(str(reply).startswith(("TRYAGAIN", "OOM")), f"a delete got {reply}")
+        rig.need(link("HLEN", key) == 2, "a delete that was refused has changed its hash")
+    rig.need(link("DEL", refused[0][0]) == 1, "a whole key could not be deleted either")
+    return refused[0][1]
+
+
 def case(control: bool) -> tuple[bool, str]:
     with rig.Cluster(memory="128MiB") as c:
         link = Connection(c.nodes[0], timeout=60)
@@ -19,8 +28,9 @@ def case(control: bool) -> tuple[bool, str]:
         # They are spread over the segments, so that none is worth cleaning soon.
         for first in range(STRIDE):
             replies = link.many(("DEL", n) if control else ("HDEL", n, "gone") for n in range(first, count, STRIDE))
-            if refused := [reply for reply in replies if isinstance(reply, Refused)]:
-                return True, f"after {first}% of {count} deletes, {len(refused)} got {refused[0]}"
+            refused = [(n, reply) for n, reply in zip(range(first, count, STRIDE), replies) if isinstance(reply, Refused)]
+            if refused:
+                return True, f"after {first}% of {count} deletes, {len(refused)} got {check(link, refused)}"
     return False, f"all {count} deletes succeeded"
 
 
