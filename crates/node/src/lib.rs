@@ -6,6 +6,7 @@
 //!
 //! Imports point one way: from `node` to the parts, from those to `context`, and from that to `channel`.
 
+mod background;
 mod channel;
 mod clocks;
 mod config;

@@ -21,6 +21,7 @@ use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::Config;
+use crate::background::Budget;
 use crate::channel::missed_time::MissedTime;
 use crate::channel::peers::Peers;
 use crate::channel::period::LONGEST_PERIOD;
@@ -82,6 +83,7 @@ pub struct Context {
     pub surveys: Vec<Survey>,
     pub counters: Counters,
     pub scheduler: Scheduler,
+    pub background: Budget,
     /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
     pub callers_held: Moment,
     /// The steward has had nothing left over at some time since the last round.
@@ -131,6 +133,7 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
+            background: Budget::default(),
             callers_held: Moment::default(),
             has_caught_up: false,
             wake: Moment::NEVER,

@@ -3,7 +3,7 @@
 //! A checksum is bound to a segment and an offset, and not to a server. So the same bytes are good in
 //! the twin, and no slot changes.
 
-mod tempo;
+mod ceiling;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +12,10 @@ use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{FeedProposal, Proposal};
 
+use crate::background::{Class, GENTLE};
 use crate::context::Context;
 use crate::pace::Every;
-use tempo::Tempo;
+use ceiling::Ceiling;
 use transfer::{Outcome, Transfer};
 
 /// The longest read or write. A lookup on the same link waits for at most one of them from each twin.
@@ -28,7 +29,7 @@ pub struct Copier {
     followed: MapVersion,
     /// By the version that began each twin. The oldest goes first, so that they end one by one.
     transfers: BTreeMap<(MapVersion, SegmentId), Transfer>,
-    tempo: Tempo,
+    ceiling: Ceiling,
     /// How many of them had ended at the last poll.
     ended: usize,
     proposing: Every,
@@ -43,11 +44,12 @@ impl Copier {
         if std::mem::replace(&mut self.followed, ctx.map.version) != ctx.map.version {
             self.follow(ctx);
         }
-        self.tempo.follow(ctx);
+        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+        ctx.background.assure(Class::Repair, GENTLE, true);
         let (mut twins, mut failed) = (Vec::new(), Vec::new());
         let mut under_way = 0;
         for (&(begun, segment), transfer) in &mut self.transfers {
-            match transfer.poll(ctx, &mut self.tempo) {
+            match transfer.poll(ctx, &mut self.ceiling) {
                 Some(Outcome::Written) => twins.push((segment, begun)),
                 Some(Outcome::Flawed) => failed.push(Proposal::Flawed { segment, begun }),
                 Some(Outcome::Outgrown(end)) => {
@@ -70,7 +72,8 @@ impl Copier {
     }
 
     fn follow(&mut self, ctx: &Context) {
-        self.tempo.copiers = BTreeSet::from_iter(ctx.map.twins.values().map(|it| it.copier)).len();
+        self.ceiling.copiers =
+            BTreeSet::from_iter(ctx.map.twins.values().map(|it| it.copier)).len();
         self.transfers.retain(|(begun, id), _| {
             ctx.map.twins.get(id).is_some_and(|twin| twin.begun == *begun)
                 || !upheld(Rule::TwinInMap)

@@ -13,7 +13,7 @@ use hotshard_map::{Extent, Server};
 use hotshard_wire::verb::Verb;
 
 use super::PIECE;
-use super::tempo::Tempo;
+use super::ceiling::Ceiling;
 use crate::context::Context;
 use crate::context::purpose::Purpose;
 use crate::context::tokens::Reply;
@@ -64,14 +64,14 @@ impl Transfer {
         Self { target, stub_room, stage: Stage::Reading, reader, unsent, next, writes }
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, tempo: &mut Tempo) -> Option<Outcome> {
+    pub fn poll(&mut self, ctx: &mut Context, ceiling: &mut Ceiling) -> Option<Outcome> {
         while let Some(reply) = self.writes.pop_front_if(|reply| reply.get().is_some()) {
             if reply.get().is_some_and(<[u8]>::is_empty) && upheld(Rule::TwinIsWritten) {
                 *self = Self::new(ctx, self.next.segment, self.target);
             }
         }
         self.read(ctx);
-        while self.write(ctx, tempo).is_some() {
+        while self.write(ctx, ceiling).is_some() {
             self.read(ctx);
         }
         match self.stage {
@@ -114,14 +114,14 @@ impl Transfer {
     }
 
     /// Sends the next piece if it may, and with the last one the footer.
-    fn write(&mut self, ctx: &mut Context, tempo: &mut Tempo) -> Option<()> {
+    fn write(&mut self, ctx: &mut Context, ceiling: &mut Ceiling) -> Option<()> {
         let length = self.unsent.len().min(PIECE as usize);
         let is_last = match self.stage {
             Stage::Reading if length == PIECE as usize => false,
             Stage::Read => length == self.unsent.len(),
             _ => return None,
         };
-        (self.writes.len() < IN_FLIGHT && tempo.is_due(ctx)).then_some(())?;
+        (self.writes.len() < IN_FLIGHT && ceiling.is_due(ctx)).then_some(())?;
         let (end, foot) = (
             self.next.plus(length as u32),
             Footer::address(self.next, ctx.map.settings.segment_bytes),
@@ -142,7 +142,7 @@ impl Transfer {
             self.stage = Stage::Sent;
         }
         ctx.counters.repaired_bytes += length as u64;
-        tempo.spend(ctx, length as u64, self.reader.servers().take(1).chain([server]));
+        ceiling.spend(ctx, length as u64, self.reader.servers().take(1).chain([server]));
         Some(())
     }
 }

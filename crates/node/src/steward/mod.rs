@@ -10,7 +10,7 @@ mod log;
 mod owned_record;
 mod read;
 mod shard;
-mod spare;
+pub mod spare;
 mod upkeep;
 mod write;
 

@@ -139,7 +139,7 @@ impl Moves {
             items.push((item, read + item.offset - last.start));
         }
         // A lost record is not read, so its size is no measure of the work.
-        effort.records(records, if effort.aim == Aim::Forfeit { 0 } else { bytes }, ctx.now);
+        effort.records(ctx, records, if effort.aim == Aim::Forfeit { 0 } else { bytes });
         ctx.counters.relocated_bytes += u64::from(bytes);
         if !items.is_empty() {
             let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
