@@ -17,7 +17,7 @@ const IDLE: f64 = 1e9;
 /// The thread's load is that of about this long. Requests come in bursts of a few milliseconds, and by a longer
 /// mean each burst would carry its share of background work, and the gaps would go unused.
 const LATELY: Duration = Duration::from_millis(1);
-/// What is assured may be far more than there is to spare. That is owed for no longer than a burst of requests takes.
+/// All work counts against both rates, of which one may be far lower. That is owed for no longer than a burst of requests takes.
 const LONGEST_DEBT: Duration = Duration::from_millis(4);
 /// The most lost time that one pool round makes up for.
 const LONGEST_GAP: Duration = Duration::from_millis(100);
@@ -81,7 +81,7 @@ impl Budget {
 
     pub fn spend(&mut self, class: Class, bytes: u64, now: Moment) {
         let share = &mut self.shares[class as usize];
-        if share.pace.free_at() <= now {
+        if share.pace.free_at() <= now + LONGEST_DEBT {
             share.pace.spend(self.since, bytes, share.assured);
         }
         // Latency rises ever faster with a thread's load, so the rate falls faster than in proportion.

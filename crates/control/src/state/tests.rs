@@ -339,16 +339,63 @@ pub(super) fn check_counts(state: &State) {
     assert_eq!((&census, &holdings), (&state.census, &state.holdings));
 }
 
+/// The naive twin of the victims' debts, which follows every shard by itself.
+#[derive(Default)]
+struct Pending {
+    /// When each victim was queued, and the shards that may point at it.
+    victims: BTreeMap<SegmentId, (MapVersion, BTreeSet<ShardId>)>,
+    came: BTreeMap<ShardId, MapVersion>,
+}
+
+impl Pending {
+    fn check(&mut self, step: &Step, old: &Map, state: &State) {
+        let (map, steward) =
+            (&state.map, |map: &Map, id: ShardId| map.shards[id.index()].placement.steward);
+        if let Step::Proposal(from, Proposal::Cleaned { as_of, victims }) = step {
+            let is_clean =
+                |id: &ShardId| steward(old, *id) == *from && self.came.get(id) <= Some(as_of);
+            for (id, (queued, shards)) in &mut self.victims {
+                shards.retain(|shard| {
+                    !(victims.contains(id) && *queued <= *as_of && is_clean(shard))
+                });
+            }
+        }
+        let moved = (0..SHARDS).map(ShardId).filter(|id| steward(old, *id) != steward(map, *id));
+        self.came.extend(moved.map(|id| (id, map.version)));
+        self.victims.retain(|id, (queued, shards)| {
+            assert!(
+                map.segment(*id).is_some() || shards.is_empty(),
+                "{shards:?} may point at {id:?}"
+            );
+            state.victims.get(id).is_some_and(|victim| victim.queued == *queued)
+        });
+        for (id, victim) in &state.victims {
+            self.victims.entry(*id).or_insert((victim.queued, (0..SHARDS).map(ShardId).collect()));
+        }
+    }
+}
+
 type Script = Vec<(u8, [usize; 3])>;
 
 fn scripts() -> impl Strategy<Value = Script> {
     prop::collection::vec((0..44u8, [0..64usize, 0..64, 0..64]), 0..600)
 }
 
+/// Only steps that fill, queue and clean segments and move shards, and late ones.
+fn scripts_of_cleaning() -> impl Strategy<Value = Script> {
+    let kinds = prop::sample::select(vec![8, 10, 15, 24, 27, 27, 27, 31, 31, 31, 40]);
+    let step = (kinds, [0..64usize, 0..64, 0..64]);
+    let reports = |(kind, [a, b, c]): (u8, [usize; 3])| {
+        (kind, [a, if kind == 27 { 48 + b % 8 } else { b }, c])
+    };
+    prop::collection::vec(step.prop_map(reports), 0..300)
+}
+
 fn keeps_the_invariants(script: Script) -> Result<(), TestCaseError> {
     let mut state = formed();
     let mut follower = state.map.clone();
     let (mut auditor, mut past) = (Auditor::default(), Vec::new());
+    let mut pending = Pending::default();
     for (kind, numbers) in script {
         let late = past.iter().rev().nth(numbers[0]).filter(|_| kind >= 40).cloned();
         let Some(step) = late.or_else(|| step(&state, kind, numbers)) else { continue };
@@ -360,6 +407,7 @@ fn keeps_the_invariants(script: Script) -> Result<(), TestCaseError> {
         }
         prop_assert_eq!(&follower, &state.map);
         auditor.check(&old, &state.map);
+        pending.check(&step, &old, &state);
         check_rows(&old, &state);
         if !matches!(step, Step::Settle(_)) {
             prop_assert_eq!(
@@ -379,6 +427,11 @@ proptest! {
 
     #[test]
     fn any_order_of_steps_keeps_the_invariants(script in scripts()) {
+        keeps_the_invariants(script)?;
+    }
+
+    #[test]
+    fn no_victim_is_freed_while_a_shard_may_point_at_it(script in scripts_of_cleaning()) {
         keeps_the_invariants(script)?;
     }
 
