@@ -51,6 +51,8 @@ const INTERVAL: Duration = Duration::from_millis(50);
 const PROBE: (usize, Duration) = (1 << 10, Duration::from_millis(10));
 /// What is not used of a window halves in about this time, so a caller that works in bursts need not start over with each.
 const FADING: Duration = Duration::from_millis(500);
+/// Nothing that a window bounds takes more round trips than a write.
+const ROUND_TRIPS: u32 = 4;
 /// A delay that outlasts so many cuts is none of this sender's making.
 const FUTILE_CUTS: u8 = 3;
 
@@ -163,6 +165,11 @@ impl Control {
             |cuts| Excess { since: now, completed: 0, round_trip: none, with_delay: none, cuts };
         let Some(excess) = &mut self.excess else { return self.excess = Some(fresh(0)) };
         excess.completed += completed;
+        // When a path narrows, its backlog takes long to show in full. What it completes shows at once.
+        if now - excess.since >= INTERVAL {
+            let longest = ROUND_TRIPS * (self.base + target);
+            self.size = self.size.min(part(excess.completed, longest, now - excess.since));
+        }
         // Only a round trip that began since can show that the queue stands, or that the last cut was not enough.
         if began < excess.since {
             return;
@@ -280,6 +287,14 @@ mod tests {
                 "{used} and {queue} ms at {rate} over {distance} ms"
             );
         }
+    }
+
+    #[test]
+    fn a_window_is_cut_long_before_its_backlog_has_passed() {
+        let mut path = Path::default();
+        fill(&mut path, 1000, 100, |_| 1);
+        fill(&mut path, 100, 1, |_| 1);
+        assert!(path.queue.len() > 700 && path.control.size() < 100 * PIECE, "{:?}", path.control);
     }
 
     #[test]
