@@ -11,7 +11,8 @@ use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Circles, ClusterVersion, InPlace, Mark, Member, Recovery, Segment, Server, Shard, Twin,
+    Circles, Cleaning, ClusterVersion, InPlace, Mark, Member, Recovery, Segment, Server, Shard,
+    Twin,
 };
 
 /// What is fixed when a cluster is created.
@@ -68,11 +69,9 @@ pub struct Globals {
     pub space: Space,
     /// The segments above the reserve that are free, or will be as soon as a barrier passes.
     pub headroom: u32,
-    /// How many twins have ever begun. Each takes half a segment of the headroom.
+    /// How many twins have ever begun.
     pub twins_begun: u64,
-    /// The cleaning round in progress, named by the version that began it. Its victims are marked
-    /// in that version, and none is added later.
-    pub round: Option<MapVersion>,
+    pub cleaning: Cleaning,
     pub cluster_version: ClusterVersion,
     /// Only the room is left that freeing room needs. No record may be logged but in place of one in a victim.
     pub scarce: bool,
