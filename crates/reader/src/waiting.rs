@@ -1,7 +1,7 @@
 //! The batches that have keys yet to be asked for. These lines are a node's own queue, and the only sign of its load.
 //!
 //! Windows keep the queues in the pool short, so an excess gathers here, where a whole batch can be refused before it has
-//! cost anything. A line takes up a burst. Once it has stood for an interval it keeps to a target, as in CoDel.
+//! cost anything. A line takes up a burst. Once it has stood for an interval and overflowed, it keeps to a target, as in CoDel.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,8 +24,9 @@ const MOST_KEYS: usize = 1 << 19;
 /// A line *stands* once rounds have left keys in it for this long, with no break as long as the second. That outlasts the
 /// backlog of any pause that leaves a node its lease.
 const INTERVAL: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(20));
-/// The wait that is then left to shallow batches. The callers of deep ones wait for their answers, and so slow down by themselves.
-const TARGET: Duration = Duration::from_millis(100);
+/// The wait that is left to shallow batches while such a line refuses this share of them. A line that refuses none may be
+/// only the callers that wait for their answers, as those of deep batches do.
+const TARGET: (Duration, f32) = (Duration::from_millis(100), 0.01);
 /// Means are over about so many batches, and so many rounds.
 const RECENT: (f32, f32) = (256.0, 16.0);
 
@@ -146,7 +147,7 @@ impl Waiting {
             return takes.then_some(&mut self.deep);
         }
         let (line, stands) = (&self.shallow, self.shallow.stands(now));
-        let limit = if stands { limit.min(TARGET) } else { limit };
+        let limit = if stands && self.refused > TARGET.1 { limit.min(TARGET.0) } else { limit };
         let takes = line.keys < MOST_KEYS && !line.is_longer_than(limit, now);
         self.sliced_until = now + SLICE.0;
         self.patience += (limit.as_secs_f32() - self.patience) / RECENT.0;
@@ -216,7 +217,7 @@ mod tests {
 
     #[test]
     fn twice_the_capacity_is_served_in_full_with_a_short_wait_and_the_excess_ends_with_it() {
-        for (within, target) in [(12 * MILLI, 3 * MILLI), (1800 * MILLI, TARGET)] {
+        for (within, target) in [(12 * MILLI, 3 * MILLI), (1800 * MILLI, TARGET.0)] {
             let waiting = &mut Waiting::default();
             run(waiting, within, (0..1500).map(|millis| (millis, 20, 10)));
             for from in (1500..2500).step_by(50) {
@@ -228,6 +229,12 @@ mod tests {
             let (_, refused) = run(waiting, within, (2500..3000).map(|it| (it, 5, 10)));
             assert_eq!((refused, waiting.excess(Moment::default() + 3000 * MILLI)), (0, 0.0));
         }
+    }
+
+    #[test]
+    fn callers_that_wait_for_their_answers_are_not_refused_for_their_number() {
+        let steps = (0..3000).map(|millis| (millis, if millis == 0 { 2000 } else { 10 }, 10));
+        assert_eq!(run(&mut Waiting::default(), 1800 * MILLI, steps).1, 0);
     }
 
     #[test]

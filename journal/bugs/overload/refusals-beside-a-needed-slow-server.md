@@ -23,3 +23,8 @@ The promise for a late server holds only if the cluster can do without it, but a
 ## The test
 
 `a_late_server_that_is_needed_causes_no_refusal` is expected to fail. It has the first seed's plan, which fails with 16 of 24 other seeds for the dice.
+
+## With credit
+
+The cause has changed, and about one seed in twelve still shows it, so the test runs 96. A write takes over 400 ms there, and [credit](../../design/overload/credit.md) doubles once in that time.
+A flood so outruns it for over 0.5 s, and its line is taken for an overload.

@@ -29,3 +29,4 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [write-resent-after-a-freeze](write-resent-after-a-freeze.md) | 2027-01-10 | A write that TCP sent again after a freeze applied seconds late. |
 | [scans-in-a-pipeline-are-refused](scans-in-a-pipeline-are-refused.md) | 2027-01-10 | A pipeline of writes and scans of one long hash is refused on an idle cluster (open). |
 | [merged-writes-outgrow-their-notes](merged-writes-outgrow-their-notes.md) | 2027-01-10 | A pipeline of changes to fields left gaps in the feed, in place of its spends and of other clients'. |
+| [probe-passes-for-a-full-socket](probe-passes-for-a-full-socket.md) | 2027-01-10 | A repeated segment made a short pause close connections. |

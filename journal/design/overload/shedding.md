@@ -1,5 +1,7 @@
 # Shedding whole auctions
 
+> Replaced by [own-queues](own-queues.md).
+
 Date: 2027-01-06
 
 ## The problem

@@ -1,7 +1,8 @@
 //! The writes that wait at their origin: a *line* for each steward, so that a slow or dead one delays only its own keys.
 //!
-//! A line takes up a burst, a stall or a failover. One that has not emptied for an [`INTERVAL`] while its steward answered is an
-//! overload, and carries no more for being long. So it then sheds the writes that have waited past a target, as CoDel does.
+//! A line takes up a burst, a stall or a failover, and the window of a caller that waits for its results. One in which a write has
+//! waited for an [`INTERVAL`] while its steward answered is an overload, and carries no more for being long. Until it is empty
+//! it then sheds the writes that have waited past a target, as CoDel does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -70,9 +71,8 @@ impl Waiter {
 #[derive(Default)]
 struct Queue {
     waiters: VecDeque<Waiter>,
-    /// When it was last empty, or its steward stalled.
-    standing_since: Moment,
-    /// It has been short of credit since it was last empty.
+    /// What it has been since it was last empty.
+    is_overloaded: bool,
     lacks_credit: bool,
 }
 
@@ -89,15 +89,16 @@ impl Line {
         now - self.stalled_at < STALL
     }
 
-    /// Whether a lane's first write has waited too long in an overload.
-    fn sheds(&self, lane: Lane, first: &Waiter, now: Moment) -> bool {
+    /// Whether a lane's first write, which has waited since then, is refused for an overload.
+    fn sheds(&mut self, lane: Lane, since: Moment, now: Moment) -> bool {
         let target = match lane {
             Lane::Live => LIVE_TARGET,
             Lane::Bulk => INTERVAL,
             Lane::Large => return false,
         };
-        let standing_since = self.lanes[lane as usize].standing_since.max(self.stalled_at);
-        now - standing_since > INTERVAL && now - first.since > target
+        let (queue, waited) = (&mut self.lanes[lane as usize], now - since.max(self.stalled_at));
+        queue.is_overloaded |= waited > INTERVAL;
+        queue.is_overloaded && waited > target
     }
 }
 
@@ -130,7 +131,7 @@ impl Lines {
         }
         let queue = &mut line.lanes[lane as usize];
         if queue.waiters.is_empty() {
-            (queue.standing_since, queue.lacks_credit) = (waiter.since, false);
+            (queue.is_overloaded, queue.lacks_credit) = (false, false);
         }
         queue.waiters.push_back(waiter);
         (line.bytes, self.bytes) = (line.bytes + waiter.bytes(), self.bytes + waiter.bytes());
@@ -201,19 +202,19 @@ impl Origin {
 
     fn serve_lane(&mut self, ctx: &mut Context, line: &mut Line, lane: Lane) {
         for nth in 0.. {
-            let queue = &line.lanes[lane as usize];
-            let Some(&first) = queue.waiters.front() else { return };
+            let Some(&first) = line.lanes[lane as usize].waiters.front() else { return };
+            let is_shed = line.sheds(lane, first.since, ctx.now);
+            let queue = &mut line.lanes[lane as usize];
             if nth % STRIDE == 1 {
                 self.prefetch_writes(ctx, queue.waiters.iter().take(STRIDE).map(|it| it.job));
             }
             let sent = match self.jobs.get_mut(first.job) {
-                _ if line.sheds(lane, &first, ctx.now) => Err(Unsent::TooLate),
+                _ if is_shed => Err(Unsent::TooLate),
                 Some(Running { work: Work::Write(writing), deadline, .. }) => {
                     writing.send(ctx, first.job, *deadline, queue.lacks_credit)
                 }
                 _ => Ok(()),
             };
-            let queue = &mut line.lanes[lane as usize];
             match sent {
                 Ok(()) => {}
                 Err(Unsent::TooLate) => self.refuse_write(ctx, first.job),

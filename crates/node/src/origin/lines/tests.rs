@@ -128,7 +128,7 @@ fn no_more_is_sent_than_is_granted_and_a_burst_or_a_stall_costs_only_time() {
 #[test]
 fn an_overload_keeps_the_line_short_and_the_steward_busy() {
     let mut rig = Rig::new();
-    rig.run(1000, 20, 10);
+    rig.run(1100, 20, 10);
     rig.answered.clear();
     rig.run(1000, 20, 10);
     assert_eq!(rig.answered.len(), 10_000);
@@ -138,6 +138,14 @@ fn an_overload_keeps_the_line_short_and_the_steward_busy() {
     rig.run(1, 3000, 10);
     rig.run(400, 0, 10);
     assert_eq!(rig.refused, [], "the next burst is no overload");
+}
+
+#[test]
+fn a_caller_that_waits_for_its_results_is_not_refused_for_its_window() {
+    let mut rig = Rig::new();
+    rig.run(1, 4000, 0);
+    rig.run(2000, 10, 10);
+    assert_eq!(rig.refused, []);
 }
 
 #[test]
