@@ -76,10 +76,12 @@ impl Line {
     /// Whether a batch that joins now would wait for longer.
     #[inline]
     fn is_longer_than(&self, limit: Duration, now: Moment) -> bool {
+        if self.stands(now) {
+            // The first batch shows a wait only once it is over, so going by that would make refusals come in waves.
+            return self.keys as f32 * self.drain.1 > limit.as_secs_f32() * self.drain.0;
+        }
         let came = self.first.map(|(_, came)| came).or(self.batches.front().map(|it| it.came));
-        // The first batch shows the wait only once it is over. Going by that alone, refusals would come in waves.
-        let is_expected = || self.keys as f32 * self.drain.1 > limit.as_secs_f32() * self.drain.0;
-        self.is_blocked && now - came.unwrap_or(now) > limit || self.stands(now) && is_expected()
+        self.is_blocked && now - came.unwrap_or(now) > limit
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-# Refusals beside a slow server that is needed (open)
+# Refusals beside a slow server that is needed
 
 Date: 2027-01-10
 
@@ -26,5 +26,5 @@ The promise for a late server holds only if the cluster can do without it, but a
 
 ## With credit
 
-The cause has changed, and about one seed in twelve still shows it, so the test runs 96. A write takes over 400 ms there, and [credit](../../design/overload/credit.md) doubles once in that time.
-A flood so outruns it for over 0.5 s, and its line is taken for an overload.
+A write takes over 400 ms there, and the old rules refused one that had waited 250. With [credit](../../design/overload/credit.md), one seed in twelve still failed, since a line that had not emptied for 0.5 s passed for an overload.
+Once only a wait of 0.5 s did, 96 seeds passed, and the test is no longer expected to fail. A longer flood can still outrun credit, which doubles once in the time of a write.

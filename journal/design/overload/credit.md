@@ -60,6 +60,6 @@ On real links of 100 Mbit/s, credit alone stored 172,747 and 176,358 puts a seco
 ## What is left
 
 - On a path of 80 ms, growth overshoots for a round trip, and the mean queue is 45 to 48 ms. On short paths it is the target.
-- Credit doubles once in the time of a write. Beside a needed server that is 100 ms late, a sudden flood can so [still be refused](../../bugs/overload/refusals-beside-a-needed-slow-server.md).
+- Credit doubles once in the time of a write. Beside a needed server that is 100 ms late, a long flood could so [still be refused](../../bugs/overload/refusals-beside-a-needed-slow-server.md).
 - What is in flight when a link narrows must still pass it.
 - A caller with a fixed window fills it with the keys of its slowest steward. No store can help that but by moving those shards.
