@@ -46,8 +46,6 @@ The first constants suited 100 Mbit/s and were a quarter of a second on these po
 
 On real links of 100 Mbit/s, credit alone stored 172,747 and 176,358 puts a second in two runs, with no move and no eviction.
 
-@@RUNS@@
-
 ## What failed
 
 - **The wait for credit as a sign of a slow steward.** Credit keeps the queue out of a narrow link, so we told the judge how long origins waited. But a closed loop piles up at whichever steward is slowest by any margin.

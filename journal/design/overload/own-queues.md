@@ -22,5 +22,3 @@ The queue that a node can be sure of is its own. So windows keep the pool's queu
 | Drop at the head of the line, as CoDel does | Writes do. For batches a refusal on arrival is quicker, and touches no memory that has gone cold. |
 | A target of 5 to 20 ms | Not built. A thousand connections that each wait for an answer keep such a line, and would be refused for no gain. |
 | Take the origin's own admission out too | Not done. It also bounds the referred lookups of large values, which the reader's line never sees. |
-
-@@RUNS@@
