@@ -17,4 +17,4 @@ In a `Tight` pool these deletes wait with the puts.
 - To hold them at the steward until cleaning has made room would hide short waits. But a `DEL` of that key would wait behind them, and garbage that is spread thinly makes no segment worth cleaning.
 - A whole fix logs the deleted names without the rest of the hash. Every reader would then have to merge records, which is a new pool format.
 
-**Test.** `tools/known-issues/cases/field_deletes_wait_for_room.py`. It races the cleaner.
+**Test.** `tools/known-issues/cases/field_deletes_wait_for_room.py`. It races the cleaner. It takes only `TRYAGAIN` or `OOM` for the bug, and fails if a refused delete has changed its hash or `DEL` fails too.

@@ -66,3 +66,5 @@ A steward spreads what is queued over a sixth of the time that the room lasts. T
 
 Our first passes took an eighth of that time and at least 40 ms, with a batch every 25 ms. That raised the coordinators' CPU from 0.42 to 0.5 of a core in a small pool, and freed nothing sooner, since a victim takes over 100 ms anyway.
 We also aimed at the head start with the queue counted as done. The room that is really free was then 15 to 20 segments less, of 21, and after a kill puts stopped every half second. The aim now includes what the queue holds.
+
+A pass first took up to two thirds off its time for the round trips at its end, as a round did. In a simulated pool 16 ms away, 5 MB then went out at once on links of 50 MB/s, and a put was refused after 143 ms. It now takes off a third.

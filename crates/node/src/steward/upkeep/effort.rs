@@ -17,8 +17,9 @@ use crate::steward::upkeep::share::Share;
 /// What a page in memory counts for, and a record beside its bytes. The gentle rate is 20,000 pages, or 50,000 tiny records.
 const PAGE: u64 = GENTLE / 20_000;
 const RECORD: u64 = GENTLE / 50_000;
-/// The end of a pass takes some round trips. They are taken off its time, up to this share of it.
-const MOST_LAG: f64 = 2.0 / 3.0;
+/// The end of a pass takes some round trips. They are taken off its time, up to this share of it. With more, a
+/// distant pool would get each pass as one burst, which clients' writes wait behind.
+const MOST_LAG: f64 = 1.0 / 3.0;
 /// No pass is overdue before this long, or before so many times those round trips.
 const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
 /// The least multiples at any time, while replicas are missing and while puts wait.

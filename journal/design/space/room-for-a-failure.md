@@ -1,0 +1,43 @@
+# Room for a failure, and a budget for background work
+
+Date: 2027-01-10
+
+## The problem
+
+A node and one of six servers were killed under 165,000 puts a second, in a pool that was 60% live. In four runs, 1,200 to 20,000 updates failed in the next 2 s, and the pool was `Tight` again and again.
+Repair then [waited for cleaning](repair-needs-room.md) to make its room. And `survives_rack_loss` counted only bytes, though a fuller pool makes every put cost more.
+
+## What is kept free
+
+| Part | Size | At most |
+|---|---|---|
+| For puts | A second of them, and what the queue of victims holds | An eighth of the pool for each |
+| For a failover | The reserve once more, and a second of puts | Half of the spare room, and an eighth of the pool |
+| For repair | The largest rack's share if the data fits without it, or else the largest server's | A third of the spare room |
+
+The largest of the three counts, and the last two are given up while a repair is under way. With a failure's whole share free, victims are no denser after it than before. So a load that the cluster bore before is one that it can bear after.
+
+| Trial | Result |
+|---|---|
+| That share, within half of the spare room, on top of rounds | No gain: 29,000 and 59,000 updates failed. The pool was as full as before, and a round frees nothing until the heirs are done. |
+| The same with [the queue](../log/victim-queue.md), also where the loss could not be repaired | A model of three servers at 60% live moved 0.90 records for a put, where its test allows 0.75. |
+| Only where it could, within half | A simulated pool on slow links moved 19,500 records, where its test allows 17,000. |
+| **Within a third** | Both tests pass. |
+
+That small pool is a hard case. Of its 507 segments the reserve has 43 and the data over 300, which does not fit on five servers with room to clean.
+
+## The claim on racks
+
+`survives_rack_loss` now also asks whether the nodes that are left could take the present puts. It goes by the cost of greedy cleaning under uniform puts at the fill that the loss would leave,
+with 2 µs for a put, 1.3 µs for a relocation and 60% of each thread. Those costs were measured on one machine, and it knows nothing of the servers' cores or the links.
+We did not use the threads' measured load, since that is mostly lookups and would make the claim flicker.
+
+## One budget
+
+The copier and the cleaner each had a rule for the thread's spare time: one by its load in the last millisecond, and one that rose and fell every 20 ms. They are now two classes of one hierarchical token bucket, with the first rule.
+Each has an assured rate, so neither can starve the other of the thread.
+
+Repair's assured rate stays at 32 MiB a second for each copier. Forty of them then repair a server of the full size in about six minutes, and it was room that they lacked.
+
+**The other pacers are not merged.** The window of relocations, expiry's allowance, and the paces of bulk writes, loads, rebuilds and catching up still go by rules of their own.
+The copier's ceiling also still takes a round trip's excess over the shortest for a queue, so jitter slows it. The next step is one window under the links' congestion control for all of them.
