@@ -41,7 +41,7 @@ Once it has refused a write for want of room in the log, it lets none wait there
 ## Memory
 
 `steward/budget.rs` divides a node's budget. Timers may take a sixteenth. Owned tables come next and may take seven eighths of it, or three quarters while copies and cached values
-are answering many lookups. Ids follow, and may take half. A tenth stays free. The cleaner's [inventory](../../../docs/internals/space.md#cleaning-rounds) may take half of what is left, and a 32nd of the budget besides. Of the rest, a third is for the value cache and two thirds are for copies.
+are answering many lookups. Ids follow, and may take half. A tenth stays free. The cleaner's [inventory](../../../docs/internals/space.md#cleaning) may take half of what is left, and a 32nd of the budget besides. Of the rest, a third is for the value cache and two thirds are for copies.
 
 A node holds at most one copy for each KiB of its budget, and 262,144 in all. It rebuilds one table at a time, even if that passes the budget.
 
