@@ -53,6 +53,7 @@ On real links of 100 Mbit/s, credit alone stored 172,747 and 176,358 puts a seco
 - **A cut by the least round trip since the queue began.** A queue that is still growing shows too little then. Three cuts did not drain it, so it was taken for distance: 348 ms of queue, in a model with a path of 80 ms.
 - **A cut down to the shortest round trip ever seen.** Once a path had become longer, each cut emptied the window, and 67% of the link was used.
 - **Overload is a line that has not emptied for 0.5 s.** That is CoDel's test, but a caller that waits for its results keeps such a line for good. The simulator's first fill was refused after 194 ms, with no fault.
+- **A whole cut at once.** A log has few round trips in 50 ms, and what it has in flight comes in lumps. Two late packets cut its window to nothing, again and again, and a put waited 800 ms in a pool with room. The first cut now only halves a window.
 - **A cut that waits for a fresh round trip.** When a link narrows a hundredfold, that trip stands behind seconds of backlog, and replies keep the window full meanwhile. The window now also falls to four round trips of what is completed.
 
 ## What is left

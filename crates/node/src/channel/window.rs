@@ -166,7 +166,7 @@ impl Control {
         let Some(excess) = &mut self.excess else { return self.excess = Some(fresh(0)) };
         excess.completed += completed;
         // When a path narrows, its backlog takes long to show in full. What it completes shows at once.
-        if now - excess.since >= INTERVAL {
+        if now - excess.since >= 3 * INTERVAL {
             let longest = ROUND_TRIPS * (self.base + target);
             self.size = self.size.min(part(excess.completed, longest, now - excess.since));
         }
@@ -185,7 +185,9 @@ impl Control {
         let queued = part(excess.completed, queue, now - excess.since);
         // A cut that has not taken effect yet says nothing of whose the queue is.
         let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + burst);
-        self.size = self.size.min(in_flight.saturating_sub(queued));
+        // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
+        let least = if excess.cuts == 0 { self.size / 2 } else { 0 };
+        self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
         if cuts > FUTILE_CUTS {
             self.base = excess.round_trip;
         }
@@ -293,8 +295,23 @@ mod tests {
     fn a_window_is_cut_long_before_its_backlog_has_passed() {
         let mut path = Path::default();
         fill(&mut path, 1000, 100, |_| 1);
-        fill(&mut path, 100, 1, |_| 1);
-        assert!(path.queue.len() > 700 && path.control.size() < 100 * PIECE, "{:?}", path.control);
+        fill(&mut path, 200, 1, |_| 1);
+        assert!(path.queue.len() > 600 && path.control.size() < 100 * PIECE, "{:?}", path.control);
+    }
+
+    #[test]
+    fn one_long_delay_of_a_sender_that_works_in_lumps_leaves_half_of_its_window() {
+        let (mut control, at) = (Control::default(), |millis: u64| Moment(millis * 1_000_000));
+        let mut follow = |began, now, in_flight| {
+            let (began, round_trip) = (at(began), at(now) - at(began));
+            let sample =
+                Sample { in_flight, completed: in_flight, began, round_trip, ..Sample::default() };
+            control.follow(sample, Aim { target: TARGET, burst: PIECE, share: 0 }, at(now));
+            control.size()
+        };
+        let usual = (0..20).map(|nth| follow(16 * nth, 16 * nth + 16, 20 * PIECE)).last().unwrap();
+        follow(320, 380, 20 * PIECE);
+        assert_eq!(follow(380, 440, PIECE), usual / 2);
     }
 
     #[test]
