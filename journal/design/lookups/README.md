@@ -11,7 +11,7 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [hot-keys](hot-keys.md) | 2027-01-05 | Which keys get copies. Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). Partly replaced by [reader](reader.md). |
 | [large-reads](large-reads.md) | 2027-01-06 | How large reads are kept within a bound of memory. |
 | [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. Replaced by [paced-rounds](paced-rounds.md). |
-| [paced-rounds](paced-rounds.md) | 2027-01-06 | How a node chooses when to send. |
+| [paced-rounds](paced-rounds.md) | 2027-01-06 | How a node chooses when to send. Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md). |
 | [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes went over UDP. Replaced by [transport](transport.md). |
 | [cores](cores.md) | 2027-01-05 | What each of a bidder's two cores does. Partly replaced by [one-thread](one-thread.md). |
 | [cache-misses](cache-misses.md) | 2027-01-05 | Where a node's own time went. |
@@ -28,13 +28,14 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [one-thread](one-thread.md) | 2027-01-08 | Why a thread that waits for its pipeline runs the node, and when it does not. |
 | [hand-off](hand-off.md) | 2027-01-08 | What a job costs between its caller and the node, and a second try at the generator. |
 | [cold-caches](cold-caches.md) | 2027-01-08 | What a lookup costs when every line is a miss, and why batches took a third round trip. |
-| [tuning-the-rounds](tuning-the-rounds.md) | 2027-01-08 | The period's rule once lookups were cheap, the trials that gained nothing, and where the CPU goes. |
+| [tuning-the-rounds](tuning-the-rounds.md) | 2027-01-08 | The period's rule once lookups were cheap, the trials that gained nothing, and where the CPU goes. Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md). |
 | [single-keys-and-plain-calls](single-keys-and-plain-calls.md) | 2027-01-08 | What a job of one key costs, and trials of eager rounds and shared wakes. |
 | [the-slowest-auctions](the-slowest-auctions.md) | 2027-01-08 | What the slowest 1% wait for, what bounds the pool slice, and small gains that were not kept. |
 | [when-reads-leave](when-reads-leave.md) | 2027-01-09 | Eager rounds for single keys, lookups before the steward's work, and what tasks still lack. |
 | [the-last-per-cent](the-last-per-cent.md) | 2027-01-09 | What a guided build and a wider checksum gain at full shape, and hints, pinnings and priorities that gained nothing. |
 | [waking-tasks](waking-tasks.md) | 2027-01-09 | Why a task wakes other tasks, and trials of a worker that runs the node and of spinning for single keys. |
 | [what-a-call-costs](what-a-call-costs.md) | 2027-01-09 | What tasks and threads cost beside a pipeline, and five ways to make a call cheaper that gained too little. |
-| [a-ceiling-on-the-period](a-ceiling-on-the-period.md) | 2027-01-09 | Why small clusters were slow on a busy host, and how their size now bounds what they hold back. |
+| [a-ceiling-on-the-period](a-ceiling-on-the-period.md) | 2027-01-09 | Why small clusters were slow on a busy host, and how their size now bounds what they hold back. Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md). |
 | [shared-reads](shared-reads.md) | 2027-01-10 | One read for all lookups of a changed hot record, copies of keys with ids, and a shortcut to absence that is wrong. |
 | [transport](transport.md) | 2027-01-10 | Reno, cubic, BBR, QUIC and datagrams on lossy links and on loopback, and what TLS would cost. |
+| [a-period-that-follows-load](a-period-that-follows-load.md) | 2027-01-10 | How servers tell their load, rounds that wait for answers, replies at once, and what each gained and cost. |
