@@ -25,7 +25,10 @@ impl Asker {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        ctx.peers.send_patiently(self.peer, &message);
+        match hotshard_wire::trial::on(hotshard_wire::trial::FLUSH) {
+            true => ctx.peers.send(self.peer, &message),
+            false => ctx.peers.send_patiently(self.peer, &message),
+        }
         if bytes > 0 {
             ctx.large_replies.sent(&mut ctx.peers, self.peer, bytes);
         }

@@ -62,7 +62,7 @@ impl Run {
         });
         format!(
             "{}{}/s {} s: done {:.1}% on time {:.2}% | p50 {:.2} p99 {:.2} p99.9 {:.1} shift {:.2} \
-             update {:.1} ms | {:.1} cores ({}) | {} ns, generator {}{} | {}{}",
+             update {:.1} ms up50 {:.1} | {:.1} cores ({}) | {} ns, generator {}{} | {}{}",
             if self.purpose == Purpose::Probe { "probe " } else { "" },
             Count(self.rate),
             self.seconds,
@@ -73,6 +73,7 @@ impl Run {
             self.p999_ms,
             self.worst_shift_p99_ms,
             self.update_p99_ms,
+            self.update_p50_ms,
             self.cpu.cores_used,
             cores(&self.cpu.by_kind),
             self.cpu.ns_per_lookup,
