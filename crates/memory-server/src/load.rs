@@ -29,7 +29,7 @@ impl Load {
         self.worked += end - start;
         let span = Some(end - self.since).filter(|span| *span >= SPAN_NANOS)?;
         let waited = self.waits().unwrap_or(self.waited);
-        let wanted = self.worked + waited.saturating_sub(self.waited);
+        let wanted = self.worked + waited.saturating_sub(self.waited) * hotshard_wire::trial::or(1, 100) / 100;
         (self.since, self.worked, self.waited) = (end, 0, waited);
         Some(FULL_LOAD.min(wanted / (span / FULL_LOAD)))
     }
