@@ -26,7 +26,7 @@ impl Load {
     pub fn worked(&mut self, start: u64, end: u64) -> Option<u64> {
         self.worked += end - start;
         let span = Some(end - self.since).filter(|span| *span >= SPAN_NANOS)?;
-        let wanted = self.worked + WEIGHT_OF_WAITS * self.waited();
+        let wanted = self.worked + hotshard_wire::trial::or(1, WEIGHT_OF_WAITS) * self.waited();
         (self.since, self.worked) = (end, 0);
         Some(FULL_LOAD.min(wanted / (span / FULL_LOAD)))
     }

@@ -75,7 +75,7 @@ impl Period {
 
     /// Takes in the load on the busier end of one link, as a share of its time.
     pub fn note_load(&mut self, load: f32) {
-        let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
+        let wanted = hotshard_wire::trial::or(0, 10) as f32 / 100.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
         let lacking = if self.fullness() < 1.0 { lacking } else { lacking.min(-IDLE.0) };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
@@ -91,7 +91,7 @@ impl Period {
     }
 
     fn fullness(&self) -> f32 {
-        self.keys / (FULL * self.links.max(1.0))
+        self.keys / (hotshard_wire::trial::or(11, FULL as u64) as f32 * self.links.max(1.0))
     }
 
     /// Whether both ends could take more frames than rounds need. If those fill their time, this ends.

@@ -26,7 +26,7 @@ impl Asker {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        ctx.peers.send(self.peer, &message);
+        if hotshard_wire::trial::on(6) { ctx.peers.send_patiently(self.peer, &message) } else { ctx.peers.send(self.peer, &message) }
         if bytes > 0 {
             ctx.large_replies.sent(&mut ctx.peers, self.peer, bytes);
         }
