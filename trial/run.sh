@@ -11,5 +11,5 @@ case $n in
 2) $D $H "$full" 2 0.3M: 0.3M:norest=1 2M: 2M:norest=1 7.5M: 7.5M:norest=1 7.5M:pf=5,cf=4 7.5M:full=128 9M: 9M:pf=5,cf=4,full=128 ;;
 3) $D $H "$slice" 2 3M: 3M:norest=1 3M:norest=1,idle=3 3M:norest=1,nopost=1 3M:norest=1,nofollow=1 4.17M: 4.17M:norest=1 4.17M:norest=1,full=96; $D $B "$slice" 2 3M: 4.17M: ;;
 4) for b in $B $H; do $D $b "$quarter" 2 1M: 5M: 6.25M:; done ;;
-5) for b in $B $H; do $D $b "${quarter/auction/ycsb-b}" 2 1M: 3M:; $D $b "${quarter/auction/storm} --via redis" 1 2M: ; done ;;
+5) for b in $B $H; do $D $b "${quarter/auction/ycsb-b}" 1 1M: 3M:; $D $b "${quarter/auction/storm} --via redis" 1 2M: ; $D $b "auction --nodes 10 --memory-servers 6 --node-cores 1 --keys 500k --network cloud" 2 500k:; done ;;
 esac
