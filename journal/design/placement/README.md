@@ -5,13 +5,15 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | Entry | Date | Subject |
 |---|---|---|
 | [placement](placement.md) | 2027-01-05 | How the planner weighs a move's gain against its cost. |
-| [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. |
+| [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. Partly replaced by [one-judge](one-judge.md). |
 | [slow-nodes](slow-nodes.md) | 2027-01-06 | Why a slow node gives up every shard, and what limits copies at 40 nodes. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
 | [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. Partly replaced by [largest-group](largest-group.md). |
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [racks-and-sides](racks-and-sides.md) | 2027-01-08 | How replicas are kept in different racks and on different sides. |
-| [late-parts](late-parts.md) | 2027-01-08 | How a slow server, node or disk is found, and why the cluster does without it. |
+| [late-parts](late-parts.md) | 2027-01-08 | How a slow server, node or disk is found, and why the cluster does without it. Partly replaced by [one-judge](one-judge.md). |
 | [relays](relays.md) | 2027-01-08 | Why a third node carries the frames of a cut link, and one end still gives up its shards. |
 | [thresholds](thresholds.md) | 2027-01-08 | The exact rules for evictions, the group, lateness, the planner and the lead in 0.4.0. |
+| [one-judge](one-judge.md) | 2027-01-10 | Why a slow part is borne until its harm has cost as much as doing without it. |
+| [moves-that-pay](moves-that-pay.md) | 2027-01-10 | How a move's gain is reckoned in queueing, how long it holds writes, and what it gains over static placement. |

@@ -171,7 +171,7 @@ and send entries without waiting for the answers to those before (`peer/pipeline
 | Release | It must stay under half of that delay for 3 s. Each relapse doubles that time, up to 192 s. |
 
 Each node times its frames to each server, those that are down too, and reports that to every coordinator. A server's time is what most nodes see,
-and a node's is what it sees of most servers (`control/src/leader/group/lateness.rs`). A slow observer so condemns only itself. Each coordinator times its own syncs,
+and a node's is what it sees of most servers. A slow observer so condemns only itself. Each coordinator times its own syncs,
 and writes once a second if it is idle.
 
 A queue that a part's own work explains condemns nobody. Nodes spare a late server, so the nearer its traffic stays to the usual, the less its lateness counts. The same goes for a node that carries up to twice the usual,
