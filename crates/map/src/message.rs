@@ -246,11 +246,11 @@ pub struct HotKey {
     pub has_copy: bool,
 }
 
-/// The live bytes that a steward has in each segment but the victims of a cleaning round, beyond those in its
-/// earlier surveys of that round. It may be lost, and a shard that moves may be in two.
+/// The live bytes that a steward has in each segment, beyond those in its earlier answers to the same
+/// [survey](crate::Cleaning::survey). It may be lost, and a shard that moves may be in two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    pub round: MapVersion,
+    pub name: MapVersion,
     /// Each shard with the live bytes that it has in all segments.
     pub shards: Vec<(ShardId, u64)>,
     pub live: Vec<(SegmentId, u32)>,

@@ -97,21 +97,10 @@ impl World {
                 _ => {}
             }
         }
-        paths.push(("rounds ended early", ends_early(delta, &self.map_before)));
         paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
         self.check_departures(delta);
         delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
-}
-
-/// Whether some victims are freed just as others leave the round.
-fn ends_early(delta: &Delta, old: &Map) -> bool {
-    let was_victim = |id| old.segment(id).is_some_and(|row| row.state.is_victim());
-    [true, false].into_iter().all(|is_freed| {
-        delta.changes.iter().any(|change| {
-            matches!(change, Change::Segment(id, row) if was_victim(*id) && row.is_none() == is_freed)
-        })
-    })
 }
 
 fn is_lost(row: &Shard) -> bool {
@@ -178,6 +167,6 @@ fn server_paths(id: ServerId, old: &Map, map: &Map) -> [Path; 2] {
             "servers added to a short pool in need of repair",
             joined && repair_waits && is_short(old),
         ),
-        ("rounds with every server down", none_up && map.globals.round.is_some()),
+        ("surveys with every server down", none_up && map.globals.cleaning.survey.is_some()),
     ]
 }

@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, on, plan};
 
 /// Clients write a pool over that is about half full.
 pub fn overwrites(seed: u64) -> Plan {
@@ -32,7 +32,7 @@ pub fn overwrites_with_little_memory(seed: u64) -> Plan {
 }
 
 #[test]
-fn a_steward_walks_an_index_once_however_many_rounds_there_are() {
+fn a_steward_walks_an_index_once_however_many_passes_there_are() {
     for policy in [Policy::Static, Policy::Pooled] {
         let tally = assert_passes(1, |seed| {
             let mut plan = overwrites(seed);
@@ -72,6 +72,56 @@ pub fn one_slow_steward(seed: u64) -> Plan {
 }
 
 #[test]
-fn a_round_ends_without_the_victims_that_a_slow_steward_still_needs() {
-    assert_reaches(&["rounds ended early"], 1, one_slow_steward);
+fn victims_are_freed_beside_a_slow_steward() {
+    assert_reaches(&["segments freed"], 2, one_slow_steward);
+}
+
+/// The pool is three quarters live. Shards have moved, so the steward that pauses has records in every victim.
+#[test]
+fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
+    let tally = assert_passes(2, |seed| {
+        let mut plan = overwrites(seed);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 12);
+        (plan.setup.region_bytes, plan.load.span) = (250 * SEGMENT, 12 * SECOND);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (16_000, 16_000, 400);
+        (plan.setup.first_buckets, plan.load.filled_percent) = (256, 100);
+        let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+        let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
+        let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
+        let pauses = (2..12).map(|second| at(1000 * second, Who::Host(Host::Node(0)), &paused));
+        plan.scenes = moves.chain(pauses).collect();
+        plan
+    });
+    assert!(tally.counts["relocations"] > 10_000, "{:#?}", tally.counts);
+    assert_eq!(
+        tally.counts.get("maps with no room before any failure").copied().unwrap_or(0),
+        0,
+        "{:#?}",
+        tally.counts
+    );
+}
+
+/// Stewards are paused as they relocate, for so long that their passes are overdue.
+pub fn paused_in_passes(seed: u64) -> Plan {
+    let mut plan = overwrites(seed);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (64 << 10, 4 << 20);
+    (plan.load.keys, plan.load.hot_keys) = (2500, 2500);
+    let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
+    plan.scenes = Vec::from_iter((0..5000).step_by(500).map(|ms| on(ms, Cue::Relocate, &paused)));
+    plan
+}
+
+/// Shards move faster than a pass over the victims ends.
+pub fn restless_shards(seed: u64) -> Plan {
+    let mut plan = overwrites(seed);
+    let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = Vec::from_iter((1000..5000).step_by(25).map(|ms| at(ms, Who::AnyNode, &moved)));
+    plan
+}
+
+#[test]
+fn victims_are_freed_while_shards_never_stop_moving() {
+    let [calm, restless] =
+        [overwrites, restless_shards].map(|script| assert_passes(2, script).counts);
+    assert!(restless["segments freed"] * 2 > calm["segments freed"], "{restless:#?}");
 }

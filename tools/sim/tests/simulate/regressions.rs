@@ -23,7 +23,7 @@ fn an_index_that_outlives_its_tables_never_calls_a_lost_key_absent() {
     assert_reaches(&["segments freed past lost tables", "DATALOSS"], 15, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.load.keys, plan.load.most_value_bytes, plan.load.rate) = (300, 4, 1000);
-        // At this pace a cleaning round ends before the tables are written anew.
+        // At this pace victims are freed before the tables are written anew.
         plan.setup.tuning.bulk_bytes_per_second = Some(10 << 10);
         plan
     });
@@ -201,7 +201,7 @@ fn puts_do_not_take_the_room_that_a_new_server_brings_for_repair() {
 /// Wrong findings seldom do harm here, so a test of the coordinators' cleaning guards against them.
 #[test]
 fn a_survey_of_no_table_does_not_pass_for_complete() {
-    assert_reaches(&["rounds with every server down"], 8, |seed| {
+    assert_reaches(&["surveys with every server down"], 8, |seed| {
         let mut plan = overfull(seed);
         plan.load.delete_percent = 20;
         let acts = [0, 1, 2].map(|s| (0, server(s), Fault::Pause(1200 * MILLI)));

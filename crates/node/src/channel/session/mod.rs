@@ -104,9 +104,6 @@ pub struct Session {
     received: u64,
     /// The number of the last frame with lookups in it.
     asked: u64,
-    /// The shortest round trip of such a frame, and the last one with the time at which it ended.
-    least_round_trip: Option<Duration>,
-    last_round_trip: (Duration, Moment),
     /// When a frame must leave, with messages or without.
     due: Moment,
     next: Next,
@@ -351,7 +348,7 @@ impl Session {
                 self.dial.works();
             }
         }
-        self.take_confirmation(confirmed, now);
+        self.take_confirmation(confirmed);
         if !bare {
             self.due = self.due.min(now + CONFIRM);
             if number <= self.received {
@@ -368,17 +365,12 @@ impl Session {
         self.due = self.due.min(now + CONFIRM);
     }
 
-    fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
+    fn take_confirmation(&mut self, confirmed: u64) {
         while self.confirmed < confirmed {
-            let Kept { mut bytes, at, asks, .. } =
-                self.kept.pop_front().expect("the frame was sent");
+            let Kept { mut bytes, at, .. } = self.kept.pop_front().expect("the frame was sent");
             (self.confirmed, self.kept_bytes) = (self.confirmed + 1, self.kept_bytes - bytes.len());
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             self.confirmed_left = at;
-            if asks {
-                self.last_round_trip = (now - at, now);
-                self.least_round_trip = self.least_round_trip.into_iter().chain([now - at]).min();
-            }
             if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
                 bytes.clear();
                 self.spare.push(bytes);
@@ -400,13 +392,6 @@ impl Session {
                 Some(message)
             })
         })
-    }
-
-    /// For how long the last lookups that the peer answered were held up, unless that is old news.
-    pub fn queueing(&self, now: Moment) -> Duration {
-        let (round_trip, ended) = self.last_round_trip;
-        let least = self.least_round_trip.filter(|_| now - ended <= round_trip.min(CONFIRM));
-        least.map_or(Duration::ZERO, |least| round_trip - least)
     }
 
     /// Whether the peer should be sent a cached value, and not only the slot that it can read it by.
