@@ -48,7 +48,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         moves: state.tally.moves,
         least_move_gap_ms: view.moves.least_gap.map(|gap| gap.as_millis() as u64),
         under_replicated: count(|homes, map| homes.short(map))
-            + crate::repair::retained(map).filter(|homes| homes.short(map)).count() as u64,
+            + crate::state::retained(map).filter(|homes| homes.short(map)).count() as u64,
         unreadable,
         lost,
         era: (lost == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),

@@ -9,7 +9,6 @@ use crate::State;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::pool::Crew;
-use crate::view::View;
 
 /// The bounds of that time. The least outlasts a restart.
 const LEAST: Duration = Duration::from_secs(15);
@@ -58,8 +57,8 @@ impl Tenure {
     }
 
     /// The nodes that the cluster is set to form with keep their room however long they are away.
-    pub fn lapse(&self, view: View) -> Option<Step> {
-        let (kept, least) = (view.state.crew, u64::from(view.config.nodes));
+    pub fn lapse(&self, kept: Crew, first_nodes: u32) -> Option<Step> {
+        let least = u64::from(first_nodes);
         let staying = Crew {
             members: self.members.staying(kept.members, least),
             stewards: self.stewards.staying(kept.stewards, least),

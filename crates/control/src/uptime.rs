@@ -6,9 +6,9 @@ use hotshard_format::ids::MapVersion;
 use hotshard_format::time::{Moment, Uptime};
 use hotshard_map::Map;
 
+use crate::State;
 use crate::command::Step;
-use crate::leader::Reports;
-use crate::view::View;
+use crate::leases::Leases;
 
 /// A true second, on a clock that runs as fast as Linux lets it.
 const SECOND: Duration = Duration::from_millis(1101);
@@ -36,12 +36,17 @@ impl Second {
     /// Ends this second, once it has lasted and no steward can still date an id by an earlier one.
     /// A node that gets a shard later learns of both from the same map. While no id waits to be
     /// forgotten, the count stands still and costs the log nothing.
-    pub fn end(&self, view: View, reports: &Reports) -> Option<Step> {
-        let members = view.map.members.keys().copied();
-        let mut stewards = members.filter(|id| view.state.holding(*id).shards() > 0);
-        let is_over = view.now - self.seen >= SECOND
-            && reports.fresh(view.awake).any(|(_, heard)| heard.report.has_young_ids)
-            && stewards.all(|id| view.leases.has_seen(id) >= self.version);
+    pub fn end(
+        &self,
+        state: &State,
+        leases: &Leases,
+        has_young_ids: bool,
+        now: Moment,
+    ) -> Option<Step> {
+        let mut stewards = state.map.members.keys().filter(|id| state.holding(**id).shards() > 0);
+        let is_over = now - self.seen >= SECOND
+            && has_young_ids
+            && stewards.all(|id| leases.has_seen(*id) >= self.version);
         is_over.then_some(Step::Count(self.uptime))
     }
 }

@@ -8,12 +8,12 @@ use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Map, Rack};
 
 use crate::ages::Ages;
-use crate::cleaner::Stock;
 use crate::clock::{Awake, Clock};
 use crate::leader::group::Group;
 use crate::leases::Leases;
-use crate::planner::Moves;
+use crate::moves::Moves;
 use crate::roll::Roll;
+use crate::stock::Stock;
 use crate::uptime::Second;
 use crate::{Config, Seed, State};
 

@@ -21,7 +21,7 @@ One segment still had a single replica after 40 s and 13 leaders.
 | Surveys and the count of growth, which only the leader that began a round was given | The choice of victims if rounds outlast leaders, and `Crowded` during a load |
 
 **Fix.** The log already says when most of these waits begin, so every coordinator now times them from when it applies that entry (`ages.rs`). That is never sooner than the commit, so no wait is cut short.
-What probes find was not in the log, and an unexpected process now is (`Step::Sight`). Stewards send surveys and growth to every coordinator, and each keeps the sum (`cleaner/stock.rs`).
+What probes find was not in the log, and an unexpected process now is (`Step::Sight`). Stewards send surveys and growth to every coordinator, and each keeps the sum (`stock/mod.rs`).
 
 A new leader still watches for 0.9 s before it evicts, replaces or abandons anything, since what it waits for may only have lacked a leader. One that has missed the last round's surveys drops its count, and begins as all leaders used to.
 

@@ -13,7 +13,7 @@ When the steward then told of it, it was added again. That is up to a segment fo
 
 A survey carries the growth that is still untold, so both arrive or neither does. The link between nodes and coordinators has one more field.
 
-The tests are `no_growth_that_a_survey_has_seen_is_told_after_it` in `node/report.rs` and `growth_that_comes_with_a_survey_counts_once` in `cleaner/stock.rs`.
+The tests are `no_growth_that_a_survey_has_seen_is_told_after_it` in `node/report.rs` and `growth_that_comes_with_a_survey_counts_once` in `stock/mod.rs`.
 
 The smaller room for ids in [pools of few segments](ids-fill-a-crowded-pool.md) is still needed. The test's values take 33.3 segments when counted right, and the limit would be 33.1 without it.
 

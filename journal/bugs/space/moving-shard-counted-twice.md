@@ -19,7 +19,7 @@ A survey names its shards, each with its live bytes, and the leader counts each 
 
 ## The test
 
-`a_shard_that_two_stewards_walk_counts_once` in `crates/control/src/cleaner/survey.rs`, which fails if the second report is added.
+`a_shard_that_two_stewards_walk_counts_once` in `crates/control/src/stock/survey.rs`, which fails if the second report is added.
 
 ## The cost
 

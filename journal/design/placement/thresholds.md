@@ -6,7 +6,7 @@ Date: 2027-01-08
 It uses the [code's names](../../../docs/glossary.md#names-in-the-code). Short paths are in `crates/control/src`.
 
 Some waits are longer than a leader may last, such as those for a stuck recoverer or cleaning round. Every coordinator times them from the log (`ages.rs`),
-and hears the stewards' surveys (`cleaner/stock.rs`). A new leader carries them on, but watches for 0.9 s itself before it gives anything up.
+and hears the stewards' surveys (`stock/mod.rs`). A new leader carries them on, but watches for 0.9 s itself before it gives anything up.
 
 ## Eviction
 

@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_map::SegmentState;
 
-use super::survey::Findings;
 use super::victims::Candidate;
 use crate::command::Step;
 use crate::pool::sides_are_even;
 use crate::state::{Homes, Kind};
+use crate::stock::Findings;
 use crate::view::View;
 
 /// Spreading begins when a server has less than the first of these parts of its share, and ends when
@@ -25,6 +25,9 @@ const STEWARD_BYTES: f64 = (128 << 20) as f64;
 /// The favoured server gets an extra replica of one in this many new segments. With a replica of every one,
 /// it would take all the appends of the cluster.
 const FAVOUR_EVERY: u64 = 2;
+/// Once clients write this many bytes a second, even that would crowd its link. It then gets only half of its share
+/// extra, which with the lead of an emptier server makes twice its share.
+const HEAVY_WRITES: f64 = 32e6;
 
 #[derive(Debug, Default)]
 pub(super) struct Balance {
@@ -149,10 +152,13 @@ impl Balance {
         on_one_side(true).chain(on_one_side(false)).filter(take).collect()
     }
 
-    pub fn favour(&mut self, view: View) -> Option<Step> {
+    /// Clients' writes fill `demand` segments a second.
+    pub fn favour(&mut self, demand: f64, view: View) -> Option<Step> {
+        let is_heavy = demand * f64::from(view.map.settings.segment_bytes) >= HEAVY_WRITES;
+        let every = FAVOUR_EVERY.max(if is_heavy { view.map.servers.len() as u64 } else { 0 });
         let opened = view.state.tally.segments_opened;
-        let server = self.favoured.filter(|_| opened - self.opened >= FAVOUR_EVERY)?;
-        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / FAVOUR_EVERY;
+        let server = self.favoured.filter(|_| opened - self.opened >= every)?;
+        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / every;
         Some(Step::Favour { server, turns })
     }
 }

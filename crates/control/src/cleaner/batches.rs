@@ -14,9 +14,10 @@ use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
 use super::{Cleaner, Clearer, DENSE, STALE, loss};
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::{Reports, ServerWatch};
+use crate::leader::servers::ServerWatch;
 use crate::pool::Supply;
 use crate::repair::{self, needs_repair};
+use crate::reports::Reports;
 use crate::state::{Homes, Kind};
 use crate::view::View;
 
@@ -112,7 +113,8 @@ impl Cleaner {
         let is_unreadable = |kind, homes: Homes| {
             kind == Kind::Segment && !homes.readable(view.map) && needs_repair(homes, view, servers)
         };
-        let repair = must_empty || lacks_room || view.state.census.count(is_unreadable) > 0;
+        let repair =
+            must_empty || lacks_room || view.state.census.count_short(view.map, is_unreadable) > 0;
         if supply.capacity == 0 || view.map.members.is_empty() {
             return;
         }

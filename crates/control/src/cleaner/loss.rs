@@ -6,24 +6,15 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use tracing::warn;
 
-use super::crowding::{RELIEF, limit_of, live};
-use super::{Cleaner, DENSE, Stock};
-use crate::State;
+use super::Cleaner;
+use super::crowding::live;
 use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
 use crate::pool::usable;
+use crate::stock::{DENSE, limit_without};
 use crate::view::View;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
-
-/// The most live data, in segments, with which the other servers hold two replicas of everything, have room
-/// to repair and clean, and take new keys. Drains, late servers, racks and the status all go by this.
-fn limit_without(lost: &[ServerId], state: &State) -> f64 {
-    let (pool, map) = (&state.pool, &state.map);
-    let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
-    let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
-    for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
-}
 
 /// The share of the pool that the worst failure takes which could be repaired: the largest rack's, or else the
 /// largest server's.
@@ -40,14 +31,6 @@ pub(super) fn share_at_risk(view: View) -> f64 {
         rack.into_iter().chain(server).find(|ids| view.stock.room_without(ids, &view.state) > 0);
     let all: u64 = servers().map(|(_, row)| row.region_bytes).sum();
     lost.map_or(0.0, |ids| bytes(&ids) as f64 / all as f64)
-}
-
-impl Stock {
-    /// How many more bytes of records the pool could take and still do without these servers, as far as is known.
-    pub fn room_without(&self, lost: &[ServerId], state: &State) -> i64 {
-        let limit = limit_without(lost, state) * f64::from(state.map.settings.segment_bytes);
-        limit.floor() as i64 - self.growth.live_bytes().max(0)
-    }
 }
 
 impl Cleaner {

@@ -36,7 +36,7 @@ const SAMPLE: Duration = Duration::from_millis(250);
 pub(super) struct Demand {
     /// When, and the bytes stored by then.
     sampled: (Awake, u64),
-    rate: f64,
+    pub rate: f64,
 }
 
 impl Demand {

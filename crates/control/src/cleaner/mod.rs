@@ -9,9 +9,7 @@ mod marks;
 mod racks;
 mod shortage;
 mod sites;
-mod stock;
 mod supervision;
-mod survey;
 mod victims;
 
 use std::collections::BTreeMap;
@@ -25,19 +23,19 @@ use tracing::warn;
 use crate::ages::Aged;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::{Reports, ServerWatch};
+use crate::leader::servers::ServerWatch;
 use crate::pool::{Supply, usable};
 use crate::repair::{self, may_return};
+use crate::reports::Reports;
 use crate::state::{Homes, Kind};
+use crate::stock::{DENSE, Findings};
 use crate::view::View;
 use balance::Balance;
 use batches::{Meter, Plan, changes};
 use marks::{Demand, Marks, Outlook};
 use shortage::Shortage;
 pub(crate) use sites::Clearer;
-pub(crate) use stock::Stock;
 use supervision::Supervisor;
-use survey::Findings;
 
 /// Older findings are still upper bounds, but make for poor victims.
 const STALE: Duration = Duration::from_secs(5);
@@ -51,8 +49,6 @@ const RESURVEY_AFTER: Duration = Duration::from_secs(30);
 const AT_REST: Duration = Duration::from_secs(3);
 /// Repair that has had no room for this long shares with puts what cleaning frees.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
-/// Segments with more than this share live are not worth cleaning for space.
-const DENSE: f64 = 0.9;
 
 #[derive(Debug)]
 pub(crate) struct Cleaner {
@@ -204,9 +200,9 @@ impl Cleaner {
             Some(withdrawal) => steps.push(withdrawal),
             None => self.plan(supply, view, reports, servers, steps),
         }
-        steps.extend(self.balance.favour(view));
+        steps.extend(self.balance.favour(self.demand.rate, view));
         steps.extend(self.call_off_drain(view));
-        steps.extend(view.ages.tenure.lapse(view));
+        steps.extend(view.ages.tenure.lapse(view.state.crew, view.config.nodes));
         steps.extend(self.packing(view));
         let (from, to) = (view.map.globals.space, self.space(supply, view, servers));
         if from != to {
@@ -315,7 +311,7 @@ impl Cleaner {
         };
         self.needed(view) >= supply.capacity.saturating_sub(supply.reserve) as f64
             && view.map.servers.values().all(usable)
-            && view.state.census.count(repairable) > 0
+            && view.state.census.count_short(view.map, repairable) > 0
     }
 
     /// How far repair may take the free space. Once cleaning is `spent` and there is no server to wait for,

@@ -10,7 +10,8 @@ use tracing::{info, warn};
 use super::crowding::live;
 use super::{Cleaner, DENSE};
 use crate::command::Step;
-use crate::leader::{ServerWatch, has_one_domain};
+use crate::leader::has_one_domain;
+use crate::leader::servers::ServerWatch;
 use crate::repair::{may_return, needs_repair};
 use crate::state::rack_domain;
 use crate::view::View;
@@ -22,7 +23,8 @@ const OVERFULL: f64 = 0.95;
 impl Cleaner {
     pub(super) fn review_waiver(&mut self, view: View, servers: &ServerWatch) -> Option<Step> {
         let (map, state) = (view.map, &view.state);
-        let overdue = || state.census.count(|_, homes| needs_repair(homes, view, servers)) > 0;
+        let overdue =
+            || state.census.not_whole(map).any(|(_, homes, _)| needs_repair(homes, view, servers));
         let has_racks = map.servers.values().any(|row| row.berth.rack.is_some());
         // The limit on growth counts the room of a server that is down.
         let is_any_down = map.servers.keys().any(|id| !may_return(*id, view, servers));

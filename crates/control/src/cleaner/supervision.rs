@@ -10,8 +10,8 @@ use tracing::warn;
 use crate::ages::{Aged, taken_over};
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::Reports;
 use crate::pool::Supply;
+use crate::reports::Reports;
 use crate::state::{Homes, Victim};
 use crate::view::View;
 

@@ -7,9 +7,9 @@ use hotshard_map::{Extent, SegmentState};
 
 use super::marks::Marks;
 use super::supervision::Backlog;
-use super::survey::Findings;
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, State};
+use crate::stock::Findings;
 
 /// The most victims in a batch or in the queue, which bounds the size of deltas and reports.
 pub(super) const MAX_VICTIMS: usize = 4096;

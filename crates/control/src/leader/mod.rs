@@ -10,9 +10,8 @@ mod loss;
 mod members;
 mod muster;
 mod probes;
-mod reports;
 mod requests;
-mod servers;
+pub(crate) mod servers;
 mod tables;
 
 use std::time::Duration;
@@ -27,6 +26,7 @@ use crate::command::{Command, FeedStep, Hints, Step};
 use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::repair::Repairer;
+use crate::reports::Reports;
 use crate::view::View;
 use crate::{Output, Probe, Probed};
 use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
@@ -36,8 +36,7 @@ use ledgers::LedgerWatch;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
-pub(crate) use reports::{Heard, Reports};
-pub(crate) use servers::ServerWatch;
+use servers::ServerWatch;
 use tables::Spreader;
 
 /// The longest address of a node or memory server.
@@ -227,7 +226,9 @@ impl Leader {
         self.ledgers.decide(view, &self.servers, steps);
         if view.state.formed() {
             steps.extend(self.go_on_in_last_rack(view));
-            steps.extend(view.second.end(view, &self.reports));
+            let has_young_ids =
+                self.reports.fresh(view.awake).any(|(_, it)| it.report.has_young_ids);
+            steps.extend(view.second.end(&view.state, &view.leases, has_young_ids, view.now));
             self.cleaner.decide(view, &self.reports, &self.servers, steps);
             let least = self.cleaner.repair_floor(view, &self.servers);
             self.repairer.decide(view, &self.reports, &self.servers, least, steps);

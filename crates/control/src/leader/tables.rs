@@ -10,7 +10,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::Tables;
 
-use super::ServerWatch;
+use super::servers::ServerWatch;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::pool::{sides_are_even, usable};

@@ -10,7 +10,7 @@ use hotshard_map::{Advice, MemberState, Placement};
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
 use super::pressure::Pressure;
-use crate::leader::Reports;
+use crate::reports::Reports;
 use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
 

@@ -9,7 +9,7 @@ use hotshard_map::Map;
 
 use crate::HotShard;
 use crate::command::Loads;
-use crate::leader::{Heard, Reports};
+use crate::reports::{Heard, Reports};
 use crate::view::View;
 
 /// What ordering a write costs a steward, in lookups: it is logged twice and written back twice.

@@ -11,7 +11,7 @@ use hotshard_map::Report;
 
 use super::board::{Board, Node, Piece};
 use super::heat::Heat;
-use crate::leader::Reports;
+use crate::reports::Reports;
 
 /// The weight of the newest report in a node's recent cost and in its lasting one: they look back
 /// about 1 s and 30 s.

@@ -15,7 +15,7 @@ use super::pressure::{Gauge, busy_share, mean};
 use crate::Config;
 use crate::ages::Aged;
 use crate::clock::Streak;
-use crate::leader::Reports;
+use crate::reports::Reports;
 use crate::view::View;
 
 /// The stewards have memory for this many thirds of the index, which leaves room for values and for

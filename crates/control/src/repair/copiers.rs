@@ -10,7 +10,7 @@ use tracing::warn;
 use crate::ages::Aged;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::Reports;
+use crate::reports::Reports;
 use crate::view::View;
 
 /// The twins that a copier has at once. They keep it busy while it is given more.

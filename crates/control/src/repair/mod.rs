@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{SegmentId, ServerId};
-use hotshard_map::{Map, Mark, Segment, Space};
+use hotshard_map::{Map, Segment, Space};
 
 use crate::command::Step;
-use crate::leader::{Reports, ServerWatch};
+use crate::leader::servers::ServerWatch;
 use crate::pool::{Supply, usable};
-use crate::state::{Homes, Kind};
+use crate::reports::Reports;
+use crate::state::{Homes, Kind, retained};
 use crate::view::View;
 use backlog::Backlog;
 use copiers::Copiers;
@@ -93,13 +94,6 @@ fn overdue(view: View, servers: &ServerWatch) -> impl Iterator<Item = (Homes, u6
         .map(|(_, homes, count)| (homes, count))
         .chain(retained(view.map).map(|homes| (homes, 1)));
     all.filter(move |(homes, _)| homes.readable(view.map) && needs_repair(*homes, view, servers))
-}
-
-/// Where the segments lie that only ledgers need, if there is room to repair them. No cleaning mends a flawed one.
-pub(crate) fn retained(map: &Map) -> impl Iterator<Item = Homes> {
-    let is_worth_it = |id| map.globals.space == Space::Ample && !map.is_marked(Mark::Flawed(id));
-    let all = map.feed.retained.iter().filter(move |(id, _)| is_worth_it(**id));
-    all.map(|(_, row)| Homes::of(&row.replicas)).filter(|homes| homes.readable(map))
 }
 
 /// The retained segments that wait for a stub. One that is short of a replica gets it by repair.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::{Extent, Extents, Map, Shard};
+use hotshard_map::{Extent, Extents, Map, Mark, Shard, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::pool::usable;
@@ -48,6 +48,13 @@ impl Homes {
     pub fn readable(self, map: &Map) -> bool {
         self.servers().any(|id| map.servers[&id].up)
     }
+}
+
+/// Where the segments lie that only ledgers need, if there is room to repair them. No cleaning mends a flawed one.
+pub(crate) fn retained(map: &Map) -> impl Iterator<Item = Homes> {
+    let is_worth_it = |id| map.globals.space == Space::Ample && !map.is_marked(Mark::Flawed(id));
+    let all = map.feed.retained.iter().filter(move |(id, _)| is_worth_it(**id));
+    all.map(|(_, row)| Homes::of(&row.replicas)).filter(|homes| homes.readable(map))
 }
 
 type Counts = BTreeMap<(Kind, Homes), u64>;

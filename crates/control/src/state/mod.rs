@@ -38,7 +38,7 @@ use crate::Policy;
 use crate::command::{Command, Hints, Step};
 use crate::pool::{Crew, Pool, Supply};
 pub(crate) use berths::rack_domain;
-pub(crate) use census::{Census, Homes, Kind};
+pub(crate) use census::{Census, Homes, Kind, retained};
 use drained::Drained;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};

@@ -192,7 +192,7 @@ impl State {
 
     /// The replicas that a drain of the server waits for. Those that only ledgers need count while repair would copy them.
     pub(crate) fn left_on(&self, id: ServerId) -> u64 {
-        let retained = crate::repair::retained(&self.map).filter(|homes| homes.include(id));
+        let retained = super::retained(&self.map).filter(|homes| homes.include(id));
         self.census.count_on([id], |_, _| true) + retained.count() as u64
     }
 

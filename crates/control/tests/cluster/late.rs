@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::model::{Cluster, Shape, ms};
+use hotshard_control::{Progress, Request};
+
+use crate::model::{Cluster, Server, Shape, ms};
 
 /// Six nodes, and six servers that each hold about 800 MB.
 fn cluster() -> Cluster {
@@ -128,4 +130,29 @@ fn a_late_node_that_rejoins_gets_no_shard_back() {
     (cluster.nodes[0].running, cluster.nodes[0].delay) = (true, Duration::ZERO);
     cluster.run(ms(20_000));
     assert_eq!((cluster.status().nodes, cluster.status().moves), (6, moves));
+}
+
+#[test]
+fn under_heavy_writes_an_empty_server_gets_about_twice_its_share_of_new_segments() {
+    let shape = Shape { servers: 31, segments_per_server: 400, ..Shape::default() };
+    let mut cluster = Cluster::formed(&shape);
+    cluster.load(1500);
+    cluster.world.records.put_rate = 1000.0;
+    let address = "new".to_owned();
+    let new =
+        Server { address: address.clone(), incarnation: 9, ..cluster.world.servers[0].clone() };
+    cluster.world.servers.push(new);
+    cluster.within(ms(500), |c| {
+        let now = c.now;
+        c.control().request(Request::AddServer(address.clone()), now) == Ok(Progress::Done)
+    });
+    cluster.run(ms(5000));
+    let since = cluster.map().version;
+    cluster.run(ms(5000));
+    let (map, newest) = (cluster.map(), *cluster.map().servers.keys().last().unwrap());
+    let opened = map.all_segments().filter(|(_, row)| row.born > since);
+    let homes = Vec::from_iter(opened.flat_map(|(_, row)| &row.replicas).map(|it| it.server));
+    let shares =
+        32.0 * homes.iter().filter(|id| **id == newest).count() as f64 / homes.len() as f64;
+    assert!((1.2..2.5).contains(&shares), "{shares} shares of {}", homes.len());
 }

@@ -18,11 +18,11 @@ use hotshard_map::{PING, Reach, SUSPECT, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
-use crate::cleaner::Stock;
 use crate::clock::{Awake, Streak, TICK};
 use crate::judge::{Judge, Means, Testimony};
 use crate::leases::Leases;
 use crate::state::Kind;
+use crate::stock::Stock;
 use choice::{Candidate, Choice, Damage, Servers, Worth};
 
 /// How long a member stays out of the group before it is left out.

@@ -8,7 +8,7 @@ use hotshard_map::{Ledger, Map};
 use tracing::info;
 
 use self::ended_feeds::EndedFeeds;
-use super::ServerWatch;
+use super::servers::ServerWatch;
 use crate::command::{FeedStep, Step};
 use crate::view::View;
 

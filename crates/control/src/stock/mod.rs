@@ -2,26 +2,31 @@
 //!
 //! A survey can take longer than a leader lasts, so stewards tell every coordinator, and each keeps this.
 
-use hotshard_format::ids::{Incarnation, MapVersion};
+mod growth;
+mod limits;
+mod survey;
+
+use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
 use hotshard_map::Survey;
 
-use super::crowding::Growth;
-use super::survey::Findings;
 use crate::State;
 use crate::clock::Awake;
+use growth::Growth;
+pub(crate) use limits::{DENSE, RELIEF, limit_of, limit_without};
+pub(crate) use survey::Findings;
 
 #[derive(Debug, Default)]
 pub(crate) struct Stock {
-    pub(super) growth: Growth,
+    pub(crate) growth: Growth,
     /// The newest survey's findings. Some may arrive after it has ended.
-    pub(super) gathering: Option<Findings>,
-    pub(super) findings: Option<(Awake, Findings)>,
+    pub(crate) gathering: Option<Findings>,
+    pub(crate) findings: Option<(Awake, Findings)>,
     /// The survey in progress, and how many had been finished when it began.
     running: Option<(MapVersion, u64)>,
     /// How many answers and parts of long ones have come. A survey that gets those is not stuck.
-    pub(super) parts: u64,
+    pub(crate) parts: u64,
     /// The last survey was given up.
-    pub(super) has_failed: bool,
+    pub(crate) has_failed: bool,
     /// Victims are queued, and by the findings they are all dead.
     moves_nothing: bool,
 }
@@ -87,7 +92,13 @@ impl Stock {
         self.found().map(|_| self.growth.live_bytes().max(0) as u64)
     }
 
-    pub(super) fn found(&self) -> Option<&Findings> {
+    /// How many more bytes of records the pool could take and still do without these servers, as far as is known.
+    pub fn room_without(&self, lost: &[ServerId], state: &State) -> i64 {
+        let limit = limit_without(lost, state) * f64::from(state.map.settings.segment_bytes);
+        limit.floor() as i64 - self.growth.live_bytes().max(0)
+    }
+
+    pub(crate) fn found(&self) -> Option<&Findings> {
         self.findings.as_ref().map(|(_, findings)| findings)
     }
 }

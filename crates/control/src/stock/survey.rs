@@ -9,7 +9,7 @@ use crate::state::{Kind, State};
 
 /// The sum of the answers to one survey.
 #[derive(Debug, Default)]
-pub(super) struct Findings {
+pub(crate) struct Findings {
     /// The version in which it began.
     pub name: MapVersion,
     /// By segment id.
@@ -51,8 +51,10 @@ impl Findings {
     /// How many shards it lacks, and of how many.
     pub fn missing(&self, state: &State) -> (u64, u64) {
         // Tables that are out of reach count too: their records are as live as any.
-        let indexed =
-            state.census.count(|kind, homes| kind == Kind::Tables && homes.servers().count() > 0);
+        let indexed = state.census.total(Kind::Tables)
+            - state.census.count_short(&state.map, |kind, homes| {
+                kind == Kind::Tables && homes.servers().count() == 0
+            });
         (indexed.saturating_sub(self.shards.len() as u64), indexed)
     }
 
