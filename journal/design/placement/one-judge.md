@@ -51,3 +51,9 @@ A second part that turns slow within a minute of a step waits for the rest of th
 ## Not built
 
 The time that writes wait for a steward's credit is no evidence. Callers that wait for their answers pile all their writes up at whichever steward is slowest, however slightly.
+
+## A server that returns
+
+A server that had been set aside for 5 s got four times its share of new segments. The allocator gives an emptier server at most half as much again. But the cleaner also favoured it with a replica of every second segment,
+which was meant for small pools and for filling a new server with records that nobody overwrites. While clients write 32 MB a second or more, it now gets only half of its share that way.
+Spreading is then less exact, so more records move for each that reaches that server. With few writes it is as before.
