@@ -36,6 +36,18 @@ These had four or eight cores of a machine with a load of about 100, so they cou
 
 The simulator's scripts for slow parts pass unchanged.
 
+A release build then ran each case three times, on eight cores of a quiet 32-core EPYC whose other cores ran benchmarks. It had credit and the new shedding, but not yet the bound on relays. The host took 160 s of processor time in the first round, and 8 s in the others.
+
+| Case | Three runs | Verdict |
+|---|---|---|
+| Late servers in turn | None set aside, and under 0.05% of the puts failed. 1.4, 0.8 and 0.6% of the auctions did. | The first missed the aim of 1%. |
+| Crowded hosts | 368, 30 and 207 moves, and none set aside. 22,647, 3,052 and 28,931 updates failed. | Missed. Updates fail even with 30 moves, and none had failed in the run above. |
+| The throttled node | Under 0.05% of the writes took over 50 ms. | Held |
+| One narrow link | 1,586, 1,111 and 818 moves. Puts fell from over a million a second to 19,000, 125,000 and 116,000. | Missed |
+
+We did not trace the last. Relays then multiplied frames without bound. The heirs' table loads may also fill their links, so that each in turn has a fatal delay, which the budget only slows.
+Excusing a node while it loads tables is the next thing to try.
+
 ## What it costs
 
 A small delay is borne for longer. A server that holds 800 MB and is 8 ms late was set aside after 1 s, and now is after about 30 s. Lookups avoid it meanwhile, but writes to its tables bear the delay.
