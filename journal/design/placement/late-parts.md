@@ -1,5 +1,7 @@
 # Doing without a part that is slow but not dead
 
+> Partly replaced by [one-judge](one-judge.md). A part is held against the spread of its peers, and borne until its harm has cost as much as the step.
+
 Date: 2027-01-08
 
 **The problem.** Every detector asked only whether a part was silent. One that answered steadily but late looked well, and cost more than its death would have, for as long as it lasted.

@@ -1,5 +1,7 @@
 # Telling a hot set from noise
 
+> Partly replaced by [one-judge](one-judge.md). The judge and the balancer do what the rescue did.
+
 Date: 2027-01-06
 
 **The problem.** A bulk load of 4,096 shards on 40 real machines made 16,528 moves. With 40 nodes on one crowded host, a load, a
