@@ -91,7 +91,7 @@ In the second sitting, a proof that did not ride on a round made those 32 frames
 On the cloud network the period was 0.49, and all processes with the emulator took 13.5 cores where they had taken 9.0. With 40 bidders at 0.3M they took 17.8 against 16.7.
 
 **Near saturation it was worse than before,** so two more rules followed. At 7.5M, five frames a period for writes gave 6.24/114 and 6.37/27.1, and letting frames be twice as full gave 8.64/21.2 and 9.28/29.8.
-In the slice at 4.17M, frames that were half as full again gave 2.25/3.52 and 2.02/4.83 with servers that never rest. So writes now get fewer frames from a period of 1 ms on, and frames may be twice as full at a load of 97%.
+In the slice at 4.17M, frames that were half as full again gave 2.25/3.52 and 2.02/4.83 with servers that never rest. So writes now get fewer frames from a period of 1 ms on, and frames may be twice as full at a load of 97%. **Those two rules have not been timed together, nor with their thresholds.**
 
 A steward also asked all coordinators for a proof once the pool had taken 2 ms, which on the cloud network is most cycles. It now allows for the pool's distance.
 
