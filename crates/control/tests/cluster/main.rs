@@ -6,6 +6,7 @@ mod elections;
 mod failures;
 mod grants;
 mod late;
+mod ledgers;
 mod left_out;
 mod model;
 mod names;

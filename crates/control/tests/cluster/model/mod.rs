@@ -40,6 +40,8 @@ pub struct Shape {
     pub buckets: u32,
     pub index_budget: u64,
     pub policy: Policy,
+    /// How many ledgers are expected for `budget:`.
+    pub ledgers: Option<u32>,
     pub seed: u64,
 }
 
@@ -54,6 +56,7 @@ impl Default for Shape {
             buckets: 16,
             index_budget: u64::MAX,
             policy: Policy::Planner,
+            ledgers: None,
             seed: 1,
         }
     }
@@ -162,6 +165,8 @@ impl Cluster {
             servers: servers.iter().map(|server| server.address.clone()).collect(),
             nodes: shape.nodes as u32,
             policy: shape.policy,
+            ledger_prefixes: Vec::from_iter(shape.ledgers.map(|_| "budget:".into())),
+            ledgers: shape.ledgers.unwrap_or(1),
             ..Config::default()
         };
         let mut cluster = Self {
