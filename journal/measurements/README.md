@@ -57,3 +57,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [checking-the-last-changed-tests](checking-the-last-changed-tests.md) | 2027-01-10 | The same for the last fixes. |
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The main job beside its limit: the phases, the shares of time, and why the slowest were slowest. |
 | [ledger-scan-and-rate](ledger-scan-and-rate.md) | 2027-01-10 | Why a ledger's scan was slow, and how many changes a second it can store and fold. |
+| [breaking-ledgers-and-the-bridge](breaking-ledgers-and-the-bridge.md) | 2027-01-10 | Whether named ledgers, power cuts, `tail` and the upgrade hold on real processes, one ledger that counted as two, and three open cases that all show. |
+| [checking-the-tests-of-0.6.0](checking-the-tests-of-0.6.0.md) | 2027-01-10 | An independent reading of the changes to tests since 0.5.0, with those that became weaker. |

@@ -57,7 +57,8 @@ fn a_new_member_does_not_regain_a_server_just_because_that_is_marked_up() {
 #[test]
 fn distant_links_are_full_only_once_they_have_queues() {
     let at = |millis| Moment::default() + Duration::from_millis(millis);
-    for (least, queue) in [1, 20, 35, 100].into_iter().flat_map(|it| [(it, 8), (it, 35)]) {
+    for (least, queue) in [1, 20, 35, 100].into_iter().flat_map(|it| [(it, 8), (it, 35), (it, 300)])
+    {
         let mut pool = Pool::<Purpose>::default();
         (0..2).for_each(|id| pool.add_healthy(ServerId(id)));
         for server in &mut pool.servers {
@@ -70,7 +71,8 @@ fn distant_links_are_full_only_once_they_have_queues() {
             }
         }
         assert_eq!(pool.has_room(ServerId(0)), queue < 10, "{least} ms and a queue of {queue}");
-        assert!(queue > 10 || !pool.is_congested(at(1000)), "{least} ms");
+        // On a long path, 35 ms fill one window but not two.
+        assert!(queue == 35 || pool.is_congested(at(1000)) == (queue > 35), "{least} and {queue}");
     }
 }
 

@@ -1,0 +1,33 @@
+# Are the tests that changed since 0.5.0 as strict?
+
+2027-01-10. A tester who had written none of the changes compared the tests of bd8873d4 with those of 7e6df8a0. A script listed every test that was gone or had another body, so the check did not rest on the authors' own lists.
+It was by reading. Tests that are new were read only where they replace another.
+
+## Those that became weaker
+
+| Test | How | What was done |
+|---|---|---|
+| `distant_links_are_congested_only_once_they_have_queues` | Its successor never asserted that links do count as congested. | It has that assertion again, for a longer queue. |
+| `the_median_batch_takes_two_round_trips_by_any_route` | It failed with 49.4% against a limit of 50, and went from 4 seeds to 16. | Nothing. The first 4 seeds pass again on a later commit, so chance decides them. The limit stands, with only about 2 points to spare. |
+| `the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back` | The limits for delays of 5 and 20 ms rose from 2.0 and 0.6 s to 3.6 and 0.7 s. | Nothing. Small delays are now borne longer on purpose, and the promise says so. |
+| `one_narrow_link_upsets_nothing`, which is new | Its port went from 0.8 to 3.2 Mbit/s up to 8 to 20, after 15 of 16 seeds had failed. | Its author was told. The narrower port was not run here. |
+| The upgrade suite | Most scenarios run from one release, and not from four. Kills during the conversion run only from 0.3.0. A server that is only paused during the conversion, and damaged old tables, are tested only in the bridge's own commit. | Nothing, since the bridge never changes. |
+| `upgrade_stops_writes` and the simulator's drain that awaits `accept-loss` | They left with the conversion, but are still open in the bridge, which every user crosses. | The page on upgrading names both. |
+| `a_second_run_clears_no_mark_that_the_first_has_left_for_lacking_ids` | A second run is now refused, so the test no longer makes one. | Nothing. It still asserts that no repeat is charged. |
+
+## Those that are as strict, or rightly gone
+
+| Tests | Why |
+|---|---|
+| Of one restore that replaces another | The mechanism is gone. Their successors demand the refusal, unchanged values, and the way through a new cluster. |
+| Of a folder rolled back in place, a pool that outlives its stewards, a shared freeze and heirs that never load | Expected failures became tests that must pass. |
+| `they_can_in_a_small_pool_too` | It was an expected failure for one cause. The simulator now tests its symptom. |
+| `new_cluster_makes_a_budget_anew` | It passes the flag that is the fix. Without the flag the bug remains, as the manual says. |
+| Of a node that stops when the pool has ended | It now stays until a second signal, and the tests demand both. |
+| Of ids without a kind | They demand `IdUnclear`, and fail on any other reply. |
+| `a_member_gets_a_segment_to_clean_into_when_a_lost_server_leaves_only_the_deep_reserve` | The dropped assertions held only for pool formats before 3, as `allocate` in 0.5.0 shows. |
+| Of former tables, old logs and datagrams | Their mechanisms are gone. The scenarios that replace those of datagrams keep their limits. |
+| Of shedding at origins and stewards | The tests of lines and of the reader's own line cover overload, pauses, late writes and a tight pool. |
+| Of cleaning rounds | They were carried over to the queue with the same times. The sabotaged rules went from one to four. |
+| `twins_take_scarce_room_a_few_at_a_time` | Room is now scarce only at a second loss, which it causes. Its limit stands, and a new test covers the first loss. |
+| Of strain and the period | They moved with the mechanism. An absent key must now take two round trips, not three. |
