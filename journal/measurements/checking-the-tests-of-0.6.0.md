@@ -1,6 +1,6 @@
 # Are the tests that changed since 0.5.0 as strict?
 
-2027-01-10. A tester who had written none of the changes compared the tests of bd8873d4 with those of 7e6df8a0. A script listed every test that was gone or had another body, so the check did not rest on the authors' own lists.
+2027-01-10. A tester who had written none of the changes compared the tests of bd8873d4 with those of 7e6df8a0, and read two later changes. A script listed every test that was gone or had another body, so the check did not rest on the authors' own lists.
 It was by reading. Tests that are new were read only where they replace another.
 
 ## Those that became weaker
@@ -11,6 +11,7 @@ It was by reading. Tests that are new were read only where they replace another.
 | `the_median_batch_takes_two_round_trips_by_any_route` | It failed with 49.4% against a limit of 50, and went from 4 seeds to 16. | Nothing. The first 4 seeds pass again on a later commit, so chance decides them. The limit stands, with only about 2 points to spare. |
 | `the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back` | The limits for delays of 5 and 20 ms rose from 2.0 and 0.6 s to 3.6 and 0.7 s. | Nothing. Small delays are now borne longer on purpose, and the promise says so. |
 | `one_narrow_link_upsets_nothing`, which is new | Its port went from 0.8 to 3.2 Mbit/s up to 8 to 20, after 15 of 16 seeds had failed. | Its author was told. The narrower port was not run here. |
+| The simulator's limit on recovery | Once replicas are lost, `DATALOSS` for a write with an id no longer counts as a sign that recovery is late. | Nothing. The manual promises that answer, and a loss must still explain it. |
 | The upgrade suite | Most scenarios run from one release, and not from four. Kills during the conversion run only from 0.3.0. A server that is only paused during the conversion, and damaged old tables, are tested only in the bridge's own commit. | Nothing, since the bridge never changes. |
 | `upgrade_stops_writes` and the simulator's drain that awaits `accept-loss` | They left with the conversion, but are still open in the bridge, which every user crosses. | The page on upgrading names both. |
 | `a_second_run_clears_no_mark_that_the_first_has_left_for_lacking_ids` | A second run is now refused, so the test no longer makes one. | Nothing. It still asserts that no repeat is charged. |
