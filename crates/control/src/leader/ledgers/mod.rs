@@ -11,7 +11,7 @@ use hotshard_map::{Ledger, Map};
 use tracing::info;
 
 use self::ended_feeds::EndedFeeds;
-use super::ServerWatch;
+use super::servers::ServerWatch;
 use crate::clock::Awake;
 use crate::command::{FeedStep, Step};
 use crate::view::View;
