@@ -42,7 +42,7 @@ Two smaller things were left:
 | Case | Does it show? | The assumption that it needs broken |
 |---|---|---|
 | [A late mend after identical damage](../bugs/tables/mend-outlives-a-lost-slot.md) | Yes, in 9 of 9 runs. 269 of 270 reads in the next 2 s gave the old budget. With other damage the second time, none did in 3 runs. | None, so it is a known issue. |
-| [Two hosts with one server's address](../design/coordinators/rules-in-full.md#limits) | Yes, in 16 of 19 runs, and the other three waited. The new side answered `DATALOSS` for the keys of its own node, which the old side served. It gave no old value. With no steward on that side, it answered only `TRYAGAIN` in 5 runs. Without the stand-ins it waited. | None that is listed, so it is a known issue. The operator must ignore two steps that say to make sure that the old hosts are off. |
+| [Two hosts with one server's address](../design/coordinators/rules-in-full.md#limits) | Yes, in 34 of 37 runs, and in the others it waited. The new side answered `DATALOSS` for the keys of its own node, which the old side served. It gave no old value. With no steward on that side, it answered only `TRYAGAIN` in 5 runs. Without the stand-ins it waited. | None that is listed, so it is a known issue. The operator must ignore two steps that say to make sure that the old hosts are off. |
 | [Stale folders while the stamped servers are away](../bugs/coordinators/replace-serves-stale-map.md) | Yes, with four servers of which two were away. 107 of 400 keys gave old values, and 312 once those servers were back. | That one coordinator which stored a change still has it. |
 
 **The late mend** needs a path that holds the steward's swap back, and new connections too, so that no sweep closes the old one. The heir mends the slot and changes the key, the slot is wiped again, and the swap finds the zeros that it expects.

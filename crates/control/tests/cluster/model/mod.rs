@@ -167,7 +167,6 @@ impl Cluster {
             policy: shape.policy,
             ledger_prefixes: Vec::from_iter(shape.ledgers.map(|_| "budget:".into())),
             ledgers: shape.ledgers.unwrap_or(1),
-            ..Config::default()
         };
         let mut cluster = Self {
             now: Now::default(),
