@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-/// A buffer that one large frame stretched past this is freed.
+/// What a thread's spare buffers may take in all. Large frames stretch them.
 pub(crate) const MAX_IDLE_CAPACITY: usize = 4 << 20;
 const MOST_SPARE: usize = 16;
 
@@ -32,8 +32,12 @@ pub fn give_back(buffer: &mut Vec<u8>) {
     buffer.clear();
     if (1..=MAX_IDLE_CAPACITY).contains(&buffer.capacity()) {
         with_spare(|spare| {
-            spare.truncate(MOST_SPARE - 1);
             spare.push(buffer);
+            while spare.len() > MOST_SPARE
+                || spare.iter().map(Vec::capacity).sum::<usize>() > MAX_IDLE_CAPACITY
+            {
+                spare.remove(0);
+            }
         });
     }
 }

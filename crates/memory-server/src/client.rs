@@ -7,8 +7,8 @@ use hotshard_link::{Connection, buffers};
 
 use crate::Place;
 
-/// With this many reply bytes unsent, a connection's requests wait, and TCP holds the sender back.
-const MAX_UNSENT: usize = 2 << 20;
+/// The replies that the injected network may hold for one connection.
+const MAX_HELD: usize = 2 << 20;
 
 pub(crate) struct Client {
     pub connection: Connection,
@@ -31,9 +31,10 @@ impl Client {
         Self { connection, place: None, last_active: now, is_listed, replies, released: 0, held }
     }
 
-    /// Whether its requests must wait for earlier replies to leave.
+    /// Whether its requests must wait for earlier replies to leave, so that TCP holds the sender back.
+    /// A full socket keeps the link busy, and more replies would only take memory.
     pub fn is_blocked(&self) -> bool {
-        self.replies.len() - self.released + self.connection.backlog() >= MAX_UNSENT
+        self.connection.backlog() > 0 || self.replies.len() - self.released >= MAX_HELD
     }
 
     /// Whether to serve it again without waiting for an event.
@@ -63,7 +64,7 @@ impl Client {
             self.released = 0;
         } else if self.released >= self.replies.len() - self.released {
             self.replies.drain(..self.released);
-            self.replies.shrink_to(2 * MAX_UNSENT);
+            self.replies.shrink_to(2 * MAX_HELD);
             self.released = 0;
         }
         Ok(())
