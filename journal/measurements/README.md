@@ -57,3 +57,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [checking-the-last-changed-tests](checking-the-last-changed-tests.md) | 2027-01-10 | The same for the last fixes. |
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The main job beside its limit: the phases, the shares of time, and why the slowest were slowest. |
 | [ledger-scan-and-rate](ledger-scan-and-rate.md) | 2027-01-10 | Why a ledger's scan was slow, and how many changes a second it can store and fold. |
+| [time-on-real-networks](time-on-real-networks.md) | 2027-01-10 | Where the time of 0.5.0 and of Valkey goes on 73 machines and on an emulated cloud, and what the first changes gained. |

@@ -75,7 +75,15 @@ We took 20 ms, since delayed acknowledgements must fit within it.
 | Reno | 4.5, 3.9, 3.9 | 21.3, 21.5, 21.8 | 8.4, 6.4, 6.8 | 23.7, 22.7, 23.8 | 98.1, 98.5, 98.5% | 852, 893, 774 |
 | BBR, afresh each second | 4.4, 3.9, 3.9 | 21.5, 21.3, 21.3 | 8.6, 6.4, 6.8 | 24.0, 23.3, 23.4 | 99.5, 99.6, 100% | 266, 239, 187 |
 
-**Datagrams no longer gain anything.** They saved a tenth when three frames in four went between nodes. Readers now use the pool's tables, and most frames go to the servers.
+With 10 bidders and 3 servers, where the limit is 2 ms, in two rounds of 3 s a rate:
+
+| Links | p99 at 1M | Cores | p99 at 4M | Cores |
+|---|---|---|---|---|
+| Reno and datagrams | 1.5, 1.5 | 8.0, 8.0 | 1.7, 1.7 | 11.9, 12.1 |
+| Reno | 1.4, 1.5 | 7.7, 8.1 | 1.8, 1.8 | 11.9, 12.0 |
+| BBR, afresh each second | 1.5, 1.5 | 8.4, 8.2 | 2.3, 1.8 | 12.3, 12.1 |
+
+**Datagrams gain at most 0.1 ms.** They saved a tenth when three frames in four went between nodes. Readers now use the pool's tables, and most frames go to the servers.
 
 ## What was chosen
 
@@ -83,7 +91,10 @@ We took 20 ms, since delayed acknowledgements must fit within it.
 - A link has Reno until it has lost a packet, and BBR from then on, started afresh each second (`link/src/congestion.rs`). It looks every 100 ms, and a needless repeat does not count as a loss.
 - Time-outs begin at 20 ms where the kernel allows that, and the first few do not double on a link with few packets under way.
 
-BBR on all links would be simpler, and did no worse at 40 bidders. But plain BBR [cost 0.4 ms at p99](framing.md) with 10 bidders, where the limit is 2 ms, and a clean link has nothing to gain.
+BBR on all links would be simpler, and did no worse at 40 bidders. But with 10 it took about 3% more CPU time and once missed the limit, so a clean link keeps Reno.
+
+With that, the case that began this holds. In three runs at 0.5% loss no request failed, and the auctions' p50 was 7.1, 7.1 and 8.1 ms, where it had been 350.
+On links of 100 Mbit/s that writers keep full, with no distance, the choice makes no difference: in two runs of 6 s BBR served 18,700 and 17,100 requests, and Reno 17,900 and 17,700. Each had about 5,000 packets dropped.
 
 A memory server of 0.5.0 keeps Reno for its replies, so it is as slow as before under loss until it is replaced. So is a host that does not allow BBR, and so are the Redis port's own connections, which are meant for loopback.
 

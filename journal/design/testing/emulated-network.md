@@ -35,6 +35,9 @@ The threads at first shared the store's cores. With 40 bidders and 12 servers on
 a memory server waited for its core 81% of the time. Both stores then failed at 1M lookups a second, and the report said that the emulator had fallen behind. It now has a third of the cores to itself.
 
 A short packet costs it about 8 µs in a virtual machine. Half of that is the receiver's TCP and the wake of its process, an eighth is reading the device, an eighth is sleeping, and 7% is its own code. So there is little left to save.
+With 11 cores it carries 1.8M packets a second, 1.5 ms late at p99, so 40 bidders get to about 2.5M lookups a second.
+
+The report at first also called it the limit when a thread was 85% busy. But a busier thread only has fuller rounds: at 88% it was 0.3 ms late. So only lateness and overflows count now.
 
 ## What it does not show
 

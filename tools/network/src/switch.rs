@@ -50,7 +50,7 @@ pub struct Traffic {
     pub late_most_ms: f64,
     /// It includes the kernel's work of receiving, which a real host would do.
     pub cpu_seconds: f64,
-    /// The share of a core that its busiest thread used. Near 1 it was the limit.
+    /// The share of a core that its busiest thread used.
     pub busiest_thread: f64,
 }
 

@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::units::Count;
 
-/// With a thread this busy, or packets this late, the figures say more of the emulator than of the store.
-const MOST_BUSY: f64 = 0.85;
-const MOST_LATE_MS: f64 = 2.0;
+/// With packets this late at p99, the figures say more of the emulator than of the store.
+const MOST_LATE_MS: f64 = 1.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NetworkFigures {
@@ -32,8 +31,7 @@ pub struct Reactions {
 
 impl NetworkFigures {
     fn was_the_limit(&self) -> bool {
-        let Traffic { overruns, busiest_thread, late_p99_ms, .. } = self.traffic;
-        overruns > 0 || busiest_thread > MOST_BUSY || late_p99_ms > MOST_LATE_MS
+        self.traffic.overruns > 0 || self.traffic.late_p99_ms > MOST_LATE_MS
     }
 }
 
