@@ -3,6 +3,7 @@ import glob, json, os, subprocess, sys, tempfile, time
 name, limit = sys.argv[1], float(sys.argv[2])
 out, err = tempfile.TemporaryFile("w+"), tempfile.TemporaryFile("w+")
 child, began, samples = subprocess.Popen([*sys.argv[3:], "--json"], stdout=out, stderr=err), time.time(), []
+marks = {}
 cloud = "--network" in sys.argv
 def sample():
     kinds = {}
@@ -18,6 +19,8 @@ def sample():
 while child.poll() is None:
     time.sleep(0.5)
     if time.time() - began > limit: child.kill()
+    said = os.pread(err.fileno(), 1 << 20, 0).decode()
+    if (state := (said.count(" s: done"), "Loaded" in said, "Overwrote" in said)) != marks.get("state"): marks.update({"state": state, state[0]: time.time()})
     try: cloud and samples.append(sample())
     except OSError: pass
 ended = time.time(); out.seek(0); err.seek(0)
@@ -31,10 +34,8 @@ for nth, r in enumerate(report["runs"]):
     line = f" {r['rate']/1e6:g}M {r['completed_share']:.1%} {r['p50_ms']:.1f}/{r['p99_ms']:.1f} u{r['update_p50_ms']:.0f}/{r['update_p99_ms']:.0f} {r['cpu']['cores_used']:.1f}c"
     if cloud:
         line += f" fail {r['failed_auctions']}/{r['failed_updates']} hedge {(r['nodes'] or {}).get('counters', {}).get('hedges', 0)/r['seconds']/1e3:.0f}k {net(r['network'])}"
+        inside = [s for s in samples if 3.5 < s[0] - marks.get(nth, 0) < 2.5 + r["seconds"] and len(s[1]) == 2]
+        if len(inside) > 1:
+            (t0, a), (t1, b) = inside[0], inside[-1]
+            line += "".join(f" {k} " + "/".join(f"{(b[k][i]-a[k][i])/(t1-t0)/b[k][3]:.2f}" for i in range(3)) for k in b)
     print(line)
-if cloud:
-    seconds = report["runs"][-1]["seconds"]
-    inside = [s for s in samples if ended - seconds + 0.5 < s[0] < ended - 3.5 and len(s[1]) == 2]
-    if len(inside) > 1:
-        (t0, a), (t1, b) = inside[0], inside[-1]
-        print(" last run, user/kernel/queued:", *(f"{k} " + "/".join(f"{(b[k][i]-a[k][i])/(t1-t0)/b[k][3]:.2f}" for i in range(3)) for k in b))

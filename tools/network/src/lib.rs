@@ -57,7 +57,7 @@ pub enum Wiring {
 impl Network {
     /// The threads of a switch that keeps up with the processes on this many cores.
     pub fn threads_for(cores: usize) -> usize {
-        cores.div_ceil(4)
+        cores.div_ceil(3)
     }
 
     /// Moves this thread for good to the hub, and with it every thread and process that it starts.

@@ -10,6 +10,7 @@ pub struct Cores {
     free: Vec<usize>,
     /// Whether there are enough for each process to have its own.
     pub pinned: bool,
+    wanted: u32,
     /// If not, processes share these groups of CPUs, each of which has this much load so far. A
     /// process that roams the whole machine finds cold caches whenever it wakes.
     groups: Vec<(u32, Vec<usize>)>,
@@ -40,7 +41,15 @@ impl Cores {
         let count = all.len().checked_div(group).unwrap_or(1).max(1);
         let edge = |nth: usize| nth * all.len() / count;
         let groups = (0..count).map(|nth| (0, all[edge(nth)..edge(nth + 1)].to_vec())).collect();
-        Self { pinned: wanted as usize <= all.len(), free: all.clone(), all, groups }
+        Self { pinned: wanted as usize <= all.len(), wanted, free: all.clone(), all, groups }
+    }
+
+    /// Takes CPUs away from all processes, none of which may have any yet. Some must be left.
+    pub fn give_away(&mut self, count: usize) -> Option<Vec<usize>> {
+        let (given, rest) = self.all.split_at_checked(count).filter(|it| !it.1.is_empty())?;
+        let given = given.to_vec();
+        *self = Self::of(rest.to_vec(), self.wanted, self.groups[0].1.len());
+        Some(given)
     }
 
     /// Takes CPUs away from the shared groups, which must have no load yet.

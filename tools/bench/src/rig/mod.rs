@@ -101,12 +101,13 @@ impl Rig {
         let dataset = args.load.dataset(seed, generators)?;
         args.access.check(&dataset.workload)?;
         let (logs, muster) = (Logs::new(args.dir.as_deref())?, Muster::new()?);
-        let available = args.shape.cores.map_or(machine::cpus()?.len(), |cores| cores as usize);
-        let wanted = cores_wanted(args, &dataset) + args.network.threads(available);
-        let mut cores = Cores::new(args.shape.cores, wanted, args.shape.group_cores)?;
-        let mut hosts = Hosts::new(&args.network, &mut cores)?;
+        let mut cores =
+            Cores::new(args.shape.cores, cores_wanted(args, &dataset), args.shape.group_cores)?;
         let limits = Limits::on_one_machine(generators, cores.all().len() as u32);
+        let all_cores = cores.all().len();
+        let mut hosts = Hosts::new(&args.network, &mut cores)?;
         let mut conditions = conditions(args, &dataset, &cores, &limits)?;
+        conditions.cores = Some(all_cores);
 
         let mut children = Children::default();
         let in_cluster = embedded && !args.access.is_given();
@@ -348,7 +349,6 @@ fn conditions(
     let mut conditions = Conditions {
         hardware: vec![machine::describe()?],
         emulated_network: args.network.describe(),
-        cores: Some(cores.all().len()),
         pinned: cores.pinned,
         ..Conditions::default()
     };

@@ -6,12 +6,12 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use hotshard_control::Status;
 use hotshard_network::{Link, Network, Paths, Pauses, Pings, Wiring};
 
-use super::cores::{Cores, Load};
+use super::cores::Cores;
 use crate::machine;
 use crate::observer::Observer;
 use crate::report::{NetworkFigures, Reactions};
@@ -52,18 +52,12 @@ pub struct NetworkArgs {
     /// The share of its time for which each process is stopped, 5 to 30 ms at once
     #[arg(long, value_name = "PERCENT", default_value = "5", value_parser = units::percent, requires = "network")]
     pause_percent: f64,
-    /// Threads that carry the packets [default: one for every four cores]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=64), requires = "network")]
-    network_threads: Option<u32>,
+    /// Those of the cores that only carry packets [default: a third]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=64), requires = "network")]
+    network_cores: Option<u8>,
 }
 
 impl NetworkArgs {
-    /// The threads that the network takes, if all processes have this many cores.
-    pub fn threads(&self, cores: usize) -> u32 {
-        let usual = Network::threads_for(cores) as u32;
-        self.network.map_or(0, |_| self.network_threads.unwrap_or(usual))
-    }
-
     fn paths(&self) -> Paths {
         let round_trip_p99 = self.round_trip_p99.unwrap_or(self.round_trip * 6);
         Paths { round_trip: self.round_trip, round_trip_p99, loss: self.loss_percent / 100.0 }
@@ -114,17 +108,22 @@ impl Hosts {
             let paths = args.paths();
             let ordered = paths.round_trip_p99 >= paths.round_trip;
             ensure!(ordered, "--round-trip-p99-ms cannot be less than --round-trip-ms");
-            let (own, threads) = (machine::cpus()?, args.threads(cores.all().len()));
-            machine::pin(&match cores.pinned {
-                true => cores.take(threads, Load::Heavy),
-                false => cores.all().to_vec(),
-            })?;
-            let network = Network::enter(Wiring::Switch { threads: threads as usize })?;
+            // Its threads run ahead of all others, and would starve a process that is pinned beside them.
+            let usual = Network::threads_for(cores.all().len());
+            let (own, threads) = (machine::cpus()?, args.network_cores.map_or(usual, usize::from));
+            machine::pin(
+                &cores.give_away(threads).context("the network leaves no core for the store")?,
+            )?;
+            let network = Network::enter(Wiring::Switch { threads })?;
             machine::pin(&own)?;
             network.set_paths(paths)?;
             hosts.network = Some(network);
         }
         Ok(hosts)
+    }
+
+    fn is_emulated(&self) -> bool {
+        self.network.is_some()
     }
 
     pub fn add(&mut self, tier: Tier) -> Result<Host> {
@@ -146,7 +145,7 @@ impl Hosts {
 
     /// From now on these processes have the network's pauses.
     pub fn pause(&mut self, pids: impl IntoIterator<Item = u32>) -> Result<()> {
-        if self.network.is_some() {
+        if self.is_emulated() {
             self.pauses = Some(Pauses::start(pids, self.args.pause_percent / 100.0)?);
         }
         Ok(())
