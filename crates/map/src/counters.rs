@@ -67,7 +67,7 @@ counters! {
     relocated_bytes,
     /// Pages of the index that the cleaner walked
     pages_walked,
-    /// Keys, batches and segments that the cleaner checked for unreadable slots' records, without a round's repeats
+    /// Keys, batches and segments that the cleaner checked for unreadable slots' records, without a pass's repeats
     search_steps,
     /// About how many bytes of the log clients' writes took
     stored_bytes,
@@ -95,6 +95,18 @@ counters! {
     grants,
     /// Invalidation entries sent to sharers
     invalidations,
+    /// Rounds in which this node sent the requests that had gathered
+    rounds,
+    /// Batches of lookups that the reader began and ended
+    batches,
+    /// Rounds that those batches were under way for, summed over them
+    batch_rounds,
+    /// Batches that were under way for more than two rounds
+    long_batches,
+    /// Batches that needed another round trip for a watermark
+    watermark_waits,
+    /// Bytes of frames received
+    received_bytes,
     /// Frames sent to peers
     peer_frames,
     /// Frames sent to peers only to invalidate, confirm or renew copies

@@ -9,7 +9,7 @@ use hotshard_format::ids::{Incarnation, ServerId, ShardId};
 use hotshard_format::location;
 use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
-use hotshard_map::Extent;
+use hotshard_map::{Extent, Map};
 use hotshard_wire::prefetch::claim;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -50,7 +50,8 @@ pub(crate) enum Step {
     /// Nothing but an owner's reply, before which it would have taken its grant back.
     Silence,
     Record(Address),
-    /// This and the following are for [no key](Key::NONE).
+    /// This and the following are for [no key](Key::NONE). It is a record that any number of keys may wait for.
+    Shared(Address),
     Floor(CheckNumber),
     Watermarks,
     /// Any reply of a steward whose watermark is late.
@@ -181,6 +182,18 @@ impl Parcels {
         (first.min(second) < GONE).then_some(Extent { server, offset })
     }
 
+    /// The server to read a record from, and the offset there.
+    #[inline(always)]
+    pub fn replica(&self, map: &Map, at: Address, toss: u32) -> Option<(ServerId, u64)> {
+        let replicas = &map.segment(at.segment).filter(|row| row.born == at.born)?.replicas;
+        let whole = |nth| match replicas.get::<usize>(nth) {
+            Some(&it) if map.owed.is_empty() || !map.owes(at.segment, it.server) => it,
+            _ => NOWHERE,
+        };
+        let replica = self.choose([whole(0), whole(1)], toss)?;
+        Some((replica.server, replica.offset + u64::from(at.offset)))
+    }
+
     /// Adds reads, each an offset and a length, for a server that was surveyed.
     #[inline(always)]
     pub fn read<const N: usize>(
@@ -282,6 +295,13 @@ impl Parcels {
 
     pub fn are_awaited(&self) -> bool {
         self.sent.values().any(|sent| !sent.parcel.wants.is_empty())
+    }
+
+    /// Owners do not count, since they answer only when they next look at their sockets.
+    pub fn awaited_since(&self) -> Moment {
+        let of_servers = self.sent.values().filter(|sent| matches!(sent.to, Source::Server(_)));
+        let awaited = of_servers.filter(|sent| !sent.parcel.wants.is_empty());
+        awaited.map(|sent| sent.at).min().unwrap_or(Moment::NEVER)
     }
 
     /// The owners that owe a reply, each with when it was asked and whether any key still waits for it.

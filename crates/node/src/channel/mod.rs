@@ -33,6 +33,7 @@ pub mod io;
 pub mod liveness;
 pub mod missed_time;
 pub mod peers;
+pub mod period;
 pub mod pool;
 pub mod read_leases;
 pub mod scheduler;
