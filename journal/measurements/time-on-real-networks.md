@@ -78,7 +78,8 @@ Through the library, 2M is nine tenths of the limit, and pings show the queues: 
 
 - **Below that, its p99 is 1.5 to 1.7 times Valkey's.** An auction meets the stalls and pauses in each of its two or three rounds, and Valkey's in one.
 - **It moves twice Valkey's bytes,** since it also reads buckets, hedges and cleans through the network. So its links fill first.
-- **The Redis port stops near 1.2M,** with idle cores and links. We have not found why. The likely cause is a bound on what one connection has under way, which a longer round trip turns into a bound on its rate.
+- **The Redis port stops near 1.2M,** with idle cores and links. A connection has at most 4,096 lookups under way (`redis/src/schedule/mod.rs`), and each bidder here has one. At 34 ms for each, that is the 120,000 a second that we saw.
+  We did not try a larger window. Replies also leave in order, so each auction waits for the slowest before it, and the bidder and its node are paused separately.
 
 ## 40 bidders and 12 servers
 
