@@ -1,4 +1,4 @@
-# Refusals beside a slow server that is needed (open)
+# Refusals beside a slow server that is needed
 
 Date: 2027-01-10
 
@@ -23,3 +23,8 @@ The promise for a late server holds only if the cluster can do without it, but a
 ## The test
 
 `a_late_server_that_is_needed_causes_no_refusal` is expected to fail. It has the first seed's plan, which fails with 16 of 24 other seeds for the dice.
+
+## With credit
+
+A write takes over 400 ms there, and the old rules refused one that had waited 250. With [credit](../../design/overload/credit.md), one seed in twelve still failed, since a line that had not emptied for 0.5 s passed for an overload.
+Once only a wait of 0.5 s did, 96 seeds passed, and the test is no longer expected to fail. A longer flood can still outrun credit, which doubles once in the time of a write.
