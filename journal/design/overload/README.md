@@ -12,4 +12,4 @@ These decisions are about what waits and what is refused when there is too much 
 | [bounds](bounds.md) | 2027-01-08 | Every bound on a queue, a window or memory in 0.4.0. |
 | [hedge-budget](hedge-budget.md) | 2027-01-10 | Why all that a node asks twice draws on one token bucket, and how long a hedge waits. |
 | [credit](credit.md) | 2027-01-10 | Why writes wait at their origins for credit, and the one rule that sizes every window. |
-| [own-queues](own-queues.md) | 2027-01-10 | Why a node sheds only by its own line. |
+| [own-queues](own-queues.md) | 2027-01-10 | Why a node sheds only by its own line, and what twice the capacity gives. |

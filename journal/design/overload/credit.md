@@ -46,6 +46,16 @@ The first constants suited 100 Mbit/s and were a quarter of a second on these po
 
 On real links of 100 Mbit/s, credit alone stored 172,747 and 176,358 puts a second in two runs, with no move and no eviction.
 
+These runs are of a release build on eight cores, with the day's other changes too, and before the first cut was halved. No healthy node was evicted.
+
+| Links into eight bidders | Puts a second before they narrow | After | In 0.5.0 | Moves of 1,024 shards |
+|---|---|---|---|---|
+| All 100 Mbit/s | 1.35M, 1.29M, 1.35M | 208,808, 209,783, 209,255 | 31,000 | 0, 0, 0 |
+| Seven of 300 Mbit/s and one of 32 | 1.25M, 1.19M, 1.21M | 524,785, 516,773, 561,320 | 23,000, 46,000 | 128, 163, 128 |
+
+Credit alone did not cure the second: it gave 13,000 to 38,000. That also took a judge that empties the narrow node, and relays that do not flood its port.
+On loopback, ten nodes loaded 990,000 keys a second against 1.04M with 0.5.0, and 633,000 against 590,000 with the node on its own thread, in one run each.
+
 ## What failed
 
 - **The wait for credit as a sign of a slow steward.** Credit keeps the queue out of a narrow link, so we told the judge how long origins waited. But a closed loop piles up at whichever steward is slowest by any margin.

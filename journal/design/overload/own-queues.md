@@ -22,3 +22,25 @@ The queue that a node can be sure of is its own. So windows keep the pool's queu
 | Drop at the head of the line, as CoDel does | Writes do. For batches a refusal on arrival is quicker, and touches no memory that has gone cold. |
 | A target of 5 to 20 ms | Not built. A thousand connections that each wait for an answer keep such a line, and would be refused for no gain. |
 | Take the origin's own admission out too | Not done. It also bounds the referred lookups of large values, which the reader's line never sees. |
+
+## Noise
+
+On that network, three runs refused no update and shed no lookup. But 52 to 54% of the auctions missed their 20 ms, against 45 to 49% before, so the shedding was not what made them late. Other work used the idle time of two of the runs.
+
+## Twice the capacity
+
+These are single runs of `auction` in release builds, with 10 nodes, 3 servers and their generators on eight cores of a busy machine. A cell has the lookups and the updates completed, in thousands a second.
+
+| Caller | Build | Offered 2M | 3M | 6M |
+|---|---|---|---|---|
+| The node has its own thread (`--caller arm`) | 0.5.0 | 1,634; 204 | 1,033; 161 | 1,873; 281 |
+| | Now | 1,938; 230 | 2,214; 247 | 2,643; 247 |
+| The generator drives the node (the default) | 0.5.0 | 2,180; 261 | 2,046; 287 | 1,423; 263 |
+| | Now | 2,025; 244 | 2,510; 319 | **815**; 437 |
+
+With its own thread, the node keeps its best rate. That run at 6M ended 102 writes as unknown, where 0.5.0 ended none.
+
+**With a caller that drives the node, the aim of 90% is missed, and lookups fare worse than before.** The generator hands over 64 requests between two turns, so the queue is in the generator and the node sees none: it shed 3,000 lookups.
+The generator itself dropped 786,000 requests. It drops an auction that is 0.9 s late but an update only at 1.8 s, so updates take the thread. 0.5.0 refused more of them, by the same rule that mistook jitter.
+
+A node could count a thread that never sleeps as a standing queue, or a caller could say how late its requests already are. Neither was tried, and nothing was run at full shape.
