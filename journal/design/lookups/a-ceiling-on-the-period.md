@@ -1,5 +1,7 @@
 # A ceiling on the period
 
+> Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md).
+
 Date: 2027-01-09
 
 ## The problem

@@ -1,5 +1,7 @@
 # Paced rounds
 
+> Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md).
+
 Date: 2027-01-06
 
 ## The problem
