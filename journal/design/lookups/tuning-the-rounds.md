@@ -1,5 +1,7 @@
 # Tuning the rounds once lookups were cheap
 
+> Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md).
+
 Date: 2027-01-08
 
 ## The problem
