@@ -45,8 +45,8 @@ A release build then ran each case three times, on eight cores of a quiet 32-cor
 | The throttled node | Under 0.05% of the writes took over 50 ms. | Held |
 | One narrow link | 1,586, 1,111 and 818 moves. Puts fell from over a million a second to 19,000, 125,000 and 116,000. | Missed |
 
-We did not trace the last. Relays then multiplied frames without bound. The heirs' table loads may also fill their links, so that each in turn has a fatal delay, which the budget only slows.
-Excusing a node while it loads tables is the next thing to try.
+Relays then multiplied frames without bound. With that mended (d93b0b21), three runs of the narrow link on our own machine each moved that node's 128 shards and no other, evicted nobody else, and stored 542,000 to 561,000 puts a second.
+The crowded hosts were not run again, and their moves were not traced.
 
 ## What it costs
 
