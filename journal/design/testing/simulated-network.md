@@ -16,7 +16,7 @@ Acknowledgements pass the same ports. A path's delay is log-normal, and is drawn
 Processes pause for 5 to 30 ms.
 
 **What it lacks.** Every segment is acknowledged at once, so small packets take somewhat too much of a narrow port. A receiver's window is never full. Raft, gossip and probes are still only modelled, with the same jitter and loss.
-It has plain Reno with the kernel's default timers, which is the worst that a host can give us.
+It has Reno and no BBR, and by default the time-outs of a kernel before Linux 6.15. The figures below are from before thin streams got time-outs that do not double.
 
 **Scale.** A put of 375 bytes costs the simulator as much as one of 4 KB. So the plans with full links have values of 4 KB and ports of 8 to 32 Mbit/s, and a seed takes about a second.
 Heartbeats and renewals are not scaled down with them, so these plans are harder than real links of the same fullness.
