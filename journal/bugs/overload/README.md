@@ -23,6 +23,5 @@ These bugs are about what waits and what is refused when there is too much work.
 | [stalled-reads-fill-the-window](stalled-reads-fill-the-window.md) | 2027-01-07 | Reads that waited for a dead node kept other shards' keys from starting. |
 | [upkeep-fills-slow-links](upkeep-fills-slow-links.md) | 2027-01-07 | Cleaning and repair got updates refused on links with room. |
 | [slow-overwrites-on-a-busy-host](slow-overwrites-on-a-busy-host.md) | 2027-01-10 | On a busy host, a burst of 8 s may not overwrite the pool (open). |
-| [refusals-beside-a-needed-slow-server](refusals-beside-a-needed-slow-server.md) | 2027-01-10 | Open: a slow server that the pool needs causes a few refusals. |
-| [relays-flood-a-full-port](relays-flood-a-full-port.md) | 2027-01-10 | With one narrow link, relays made gigabytes of copies, and healthy nodes were evicted. |
 | [refusals-beside-a-needed-slow-server](refusals-beside-a-needed-slow-server.md) | 2027-01-10 | A slow server that the pool needed caused a few refusals. |
+| [relays-flood-a-full-port](relays-flood-a-full-port.md) | 2027-01-10 | With one narrow link, relays made gigabytes of copies, and healthy nodes were evicted. |
