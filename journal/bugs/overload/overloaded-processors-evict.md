@@ -82,3 +82,10 @@ A cluster acknowledged 226,000 to 466,000 writes before, and 180,000 to 388,000 
 
 The issue stays open. One piece of work can still take a lease, when a few page faults use up the thread's share of a core. A logged write needs several turns and cannot be refused any more.
 With 36 nodes and twice the pipelines, changes 1 to 3 left turns of 1.65 s, two evictions and 12,613 `UNKNOWN`. We would next try tables of jobs that grow in small steps.
+
+## With credit and grace
+
+Date: 2027-01-10
+
+It still shows. A build with debug assertions ran on a host that was busy with other work. Eight nodes gave 1,617 `UNKNOWN` and one eviction. Three runs with 24 nodes gave 18, 167 and 5,234 `UNKNOWN`, and 0, 0 and 8 evictions.
+No earlier build ran beside it, so this does not say whether it is better or worse. [Grace](../../design/recovery/signs-of-life.md) does not bear on it, since a node's own stalls earn none.

@@ -58,7 +58,7 @@ The aim was 10,000 seeds with no eviction, stale table or bounce. The machine wa
 | Full links for 3 s, while there were still datagrams | 150 | 2 | `UNKNOWN` and two evictions, with eight nodes, ports of 8 Mbit/s and jumbo packets |
 | Full links for 2 s | 600 | 0 | |
 | The cloud network for 2 s | 400 | 0 | It had 73 moves, and 2.6 hedges for 100 verbs. |
-| One narrow link for 2 s | Over 130 | 1 | The planner gave the narrow node a shard just after its port narrowed, and the judge took it away. |
+| One narrow link for 2 s | About 170 | 2 | A shard moved twice. In the seed that we traced, it went to the narrow node just after its port narrowed, and left a second later. |
 | The usual faults on the cloud network | 3,000 | 8 | `TRYAGAIN` in the first seconds, mostly while a pool that is too small was filled. No answer was wrong. |
 
 On real programs with eight ports of 100 Mbit/s, one run stored 211,000 puts a second with no move and no eviction. Release 0.5.0 stored 24,000 to 75,000.
