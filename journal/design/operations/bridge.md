@@ -62,6 +62,14 @@ That is 24 tests, which take 263 s on 8 cores. They include kills amid the conve
 - **The bridge waited a minute for a node that had been drained.** It used the roll call of `status --check`, which waits for such a node to start again. It now leaves those out.
 - **Three tests of the state had only ever run by the rules of 0.1.0**, since their cluster had no pool format. One asserted a reserve that 0.3.0 had dropped.
 
+Three cases are too large for CI, and were run once by hand.
+
+| Case | Outcome |
+|---|---|
+| A full pool of 0.5.0, with 3.30 million keys | It was finalized as it stood. No overwrite was refused under the bridge or 0.6.0, and the count of keys was the same. |
+| A full pool of 0.3.0, with 4.28 million keys | The bridge refused for lack of room. With two more servers it went the same way. |
+| One shard of 0.3.0 with 21.5 million keys | The bridge refused after 19 s. The dump took 31 s and the load 46 s, and the count of keys was the same. |
+
 ## Groundwork for releases that serve together
 
 - The map has one cluster version, in place of the rules and the pool's format.
