@@ -57,3 +57,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [checking-the-last-changed-tests](checking-the-last-changed-tests.md) | 2027-01-10 | The same for the last fixes. |
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The main job beside its limit: the phases, the shares of time, and why the slowest were slowest. |
 | [ledger-scan-and-rate](ledger-scan-and-rate.md) | 2027-01-10 | Why a ledger's scan was slow, and how many changes a second it can store and fold. |
+| [breaking-credit-grace-and-victims](breaking-credit-grace-and-victims.md) | 2027-01-10 | Whether the promises hold with credit, grace, shared reads and the queue of victims, and what grace costs. |
