@@ -58,3 +58,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The main job beside its limit: the phases, the shares of time, and why the slowest were slowest. |
 | [ledger-scan-and-rate](ledger-scan-and-rate.md) | 2027-01-10 | Why a ledger's scan was slow, and how many changes a second it can store and fold. |
 | [breaking-credit-grace-and-victims](breaking-credit-grace-and-victims.md) | 2027-01-10 | Whether the promises hold with credit, grace, shared reads and the queue of victims, and what grace costs. |
+| [time-on-real-networks](time-on-real-networks.md) | 2027-01-10 | Where the time of 0.5.0 and of Valkey goes on 73 machines and on an emulated cloud, and what the first changes gained. |

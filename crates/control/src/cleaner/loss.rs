@@ -6,23 +6,25 @@ use std::time::Duration;
 use hotshard_format::ids::ServerId;
 use tracing::warn;
 
-use super::crowding::{RELIEF, limit_of, live};
-use super::{Cleaner, DENSE, Stock};
-use crate::State;
+use super::Cleaner;
+use super::crowding::live;
 use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
 use crate::pool::usable;
+use crate::stock::{DENSE, limit_without};
 use crate::view::View;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
+/// The seconds of a steward's thread that a put and a relocation take, as measured with records of 400 bytes.
+const COSTS: (f64, f64) = (2.0e-6, 1.3e-6);
+/// The share of that thread which they may have. Lookups and repair need the rest.
+const BUSIEST: f64 = 0.6;
 
-/// The most live data, in segments, with which the other servers hold two replicas of everything, have room
-/// to repair and clean, and take new keys. Drains, late servers, racks and the status all go by this.
-fn limit_without(lost: &[ServerId], state: &State) -> f64 {
-    let (pool, map) = (&state.pool, &state.map);
-    let for_repair = pool.room_without(lost, map, state.crew) as f64 * DENSE;
-    let for_keys = limit_of(pool.room_on_others(lost, map, state.crew), map);
-    for_keys.map_or(for_repair, |limit| (limit * RELIEF).min(for_repair))
+/// The records that are moved for each put, if puts are spread evenly and sealed segments are this `full` on average.
+/// A segment decays exponentially, so the emptiest has the live share `d` for which `full = (d - 1) / ln d`.
+fn moves_for_put(full: f64) -> f64 {
+    let emptiest = (0..200).fold(0.0, |d: f64, _| ((d - 1.0) / full).exp());
+    emptiest / (1.0 - emptiest)
 }
 
 /// The share of the pool that the worst failure takes which could be repaired: the largest rack's, or else the
@@ -40,14 +42,6 @@ pub(super) fn share_at_risk(view: View) -> f64 {
         rack.into_iter().chain(server).find(|ids| view.stock.room_without(ids, &view.state) > 0);
     let all: u64 = servers().map(|(_, row)| row.region_bytes).sum();
     lost.map_or(0.0, |ids| bytes(&ids) as f64 / all as f64)
-}
-
-impl Stock {
-    /// How many more bytes of records the pool could take and still do without these servers, as far as is known.
-    pub fn room_without(&self, lost: &[ServerId], state: &State) -> i64 {
-        let limit = limit_without(lost, state) * f64::from(state.map.settings.segment_bytes);
-        limit.floor() as i64 - self.growth.live_bytes().max(0)
-    }
 }
 
 impl Cleaner {
@@ -81,6 +75,14 @@ impl Cleaner {
     /// It is negative if it holds too many already, and unknown until a survey that is due has ended.
     pub fn room_after_loss(&self, view: View) -> Option<i64> {
         self.room_without(view.state.pool.largest(view.map)?, view)
+    }
+
+    /// How many stewards the present puts and their cleaning would need without these servers. The pool is then
+    /// fuller, so each put costs more.
+    pub fn stewards_needed_without(&self, lost: &[ServerId], view: View) -> u64 {
+        let room = view.state.pool.room_without(lost, view.map, view.state.crew).max(1) as f64;
+        let moves = moves_for_put((live(view) / room).clamp(f64::EPSILON, DENSE));
+        (self.demand.records * (COSTS.0 + moves * COSTS.1) / BUSIEST).ceil() as u64
     }
 
     /// Whether only a survey can say if the pool could do without its largest server.
