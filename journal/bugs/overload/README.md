@@ -25,3 +25,4 @@ These bugs are about what waits and what is refused when there is too much work.
 | [slow-overwrites-on-a-busy-host](slow-overwrites-on-a-busy-host.md) | 2027-01-10 | On a busy host, a burst of 8 s may not overwrite the pool (open). |
 | [server-outgrew-its-margin](server-outgrew-its-margin.md) | 2027-01-10 | A memory server's buffers took far more than it asks for at its start. |
 | [refusals-beside-a-needed-slow-server](refusals-beside-a-needed-slow-server.md) | 2027-01-10 | A slow server that the pool needed caused a few refusals. |
+| [relays-flood-a-full-port](relays-flood-a-full-port.md) | 2027-01-10 | With one narrow link, relays made gigabytes of copies, and healthy nodes were evicted. |
