@@ -59,4 +59,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [ledger-scan-and-rate](ledger-scan-and-rate.md) | 2027-01-10 | Why a ledger's scan was slow, and how many changes a second it can store and fold. |
 | [breaking-ledgers-and-the-bridge](breaking-ledgers-and-the-bridge.md) | 2027-01-10 | Whether named ledgers, power cuts, `tail` and the upgrade hold on real processes, one ledger that counted as two, and three open cases that all show. |
 | [checking-the-tests-of-0.6.0](checking-the-tests-of-0.6.0.md) | 2027-01-10 | An independent reading of the changes to tests since 0.5.0, with those that became weaker. |
+| [breaking-credit-grace-and-victims](breaking-credit-grace-and-victims.md) | 2027-01-10 | Whether the promises hold with credit, grace, shared reads and the queue of victims, and what grace costs. |
 | [time-on-real-networks](time-on-real-networks.md) | 2027-01-10 | Where the time of 0.5.0 and of Valkey goes on 73 machines and on an emulated cloud, and what the first changes gained. |
