@@ -12,6 +12,7 @@ It was by reading. Tests that are new were read only where they replace another.
 | `the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back` | The limits for delays of 5 and 20 ms rose from 2.0 and 0.6 s to 3.6 and 0.7 s. | Nothing. Small delays are now borne longer on purpose, and the promise says so. |
 | `one_narrow_link_upsets_nothing`, which is new | Its port went from 0.8 to 3.2 Mbit/s up to 8 to 20, after 15 of 16 seeds had failed. | Its author was told. The narrower port was not run here. |
 | The simulator's limit on recovery | Once replicas are lost, `DATALOSS` for a write with an id no longer counts as a sign that recovery is late. | Nothing. The manual promises that answer, and a loss must still explain it. |
+| `a_late_server_that_is_needed_causes_no_refusal` | It was called fixed when 12 seeds passed, though 96 had been needed to show the bug. Seed 8 failed a few merges later. | It is an expected failure on 96 seeds again, and a known issue. |
 | The upgrade suite | Most scenarios run from one release, and not from four. Kills during the conversion run only from 0.3.0. A server that is only paused during the conversion, and damaged old tables, are tested only in the bridge's own commit. | Nothing, since the bridge never changes. |
 | `upgrade_stops_writes` and the simulator's drain that awaits `accept-loss` | They left with the conversion, but are still open in the bridge, which every user crosses. | The page on upgrading names both. |
 | `a_second_run_clears_no_mark_that_the_first_has_left_for_lacking_ids` | A second run is now refused, so the test no longer makes one. | Nothing. It still asserts that no repeat is charged. |
