@@ -29,3 +29,8 @@ The second reads through a new node in each try, and demands that all 40 records
 The other tests of damage write to what they damage, leave only one replica to read, or read 500 slots in a batch, for which no copy answers.
 
 An independent check found the old tests wrong and the new ones stricter. Each passed 30 of 30 runs, and failed with its fix taken out.
+
+## Again, once keys with ids had copies, 2027-01-10
+
+The test gave its key an id, which had kept nodes from answering with their copies. Since [such keys use copies too](../../design/lookups/shared-reads.md), no lookup read either replica, and the test failed.
+It now reads through a node that keeps no copies, and asks the same of it. Damage to a record that no lookup reads stays until cleaning or repair meets it, as for any cold key.

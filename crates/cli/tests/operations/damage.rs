@@ -2,12 +2,13 @@
 
 use std::io;
 
+use hotshard_client::{Answer, Config, REQUEST_LIMIT, Store};
 use hotshard_cluster::Role;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
 use crate::memory_client::{Client, node};
-use crate::support::{Local, eventually, fails};
+use crate::support::{Local, PATIENCE, eventually, fails};
 
 const MEMORY: u64 = 192 << 20;
 
@@ -114,7 +115,7 @@ fn reads_mend_a_record_from_its_other_replica() {
     let keys = Vec::from_iter(content.iter().flat_map(|(key, _)| [key; 2].map(i32::to_string)));
     eventually("all are mended", || {
         let reader = local.embed();
-        _ = reader.get_many(&keys, hotshard_client::REQUEST_LIMIT).wait();
+        _ = reader.get_many(&keys, REQUEST_LIMIT).wait();
         whole(0) >= content.len()
     });
     let values: Vec<String> = local.redis(1).mget(Vec::from_iter(0..40)).unwrap();
@@ -281,12 +282,17 @@ fn a_hot_record_that_only_lookups_read_is_mended() {
     let local = two_servers();
     let () = local.redis(0).set("budget", 987_654_322).unwrap();
     redis::cmd("HS.SPEND").arg(("budget", 1, "auction")).exec(&mut local.redis(0)).unwrap();
-    let mut links = [0, 1].map(|node| local.redis(node));
+    // A node that has a copy of the record reads neither replica.
+    let mut config =
+        Config { no_shards: true, ..Config::new(local.cluster.manifest().coordinators()) };
+    config.tuning.no_copies = true;
+    let reader = Store::join(config).unwrap();
+    assert!(reader.wait_ready(PATIENCE));
     // Lone lookups all read the same replica while it is prompt. Neighbours in a batch read one each.
-    let mut read = move || {
-        for values in links.iter_mut().flat_map(|it| it.mget::<_, Vec<String>>(&["budget"; 2])) {
-            assert_eq!(values, ["987654321"; 2]);
-        }
+    let read = || {
+        let found = reader.get_many(["budget"; 2], REQUEST_LIMIT).wait().unwrap();
+        let right = Answer::Value { value: b"987654321", expires: None };
+        assert_eq!(Vec::from_iter(found.answers()), [right; 2]);
     };
     (0..300).for_each(|_| read());
     std::thread::scope(|scope| {
