@@ -26,6 +26,24 @@ The largest of the three counts, and the last two are given up while a repair is
 
 That small pool is a hard case. Of its 507 segments the reserve has 43 and the data over 300, which does not fit on five servers with room to clean.
 
+## Timed in turn
+
+These are release builds of 59f90b22 and 6560bd5a on a quiet EPYC, with uniform puts. The second has the queue, this room and the budget, and also later work on credit, so no row shows one change by itself. No answer was wrong.
+
+| Set-up | Figure | Before | After |
+|---|---|---|---|
+| 6 nodes and 6 servers, 3M keys, 60% live, one of each killed | Updates failed | 1,115; 75; 2,891 | 0; 0; 0 |
+| | Seconds without room | 0.7, 0.7, 0.8 | 0, 0, 0 |
+| | Relocations for a put before the kill | 1.25, 1.07, 0.84 | 1.92, 2.27, 2.50 |
+| 6 nodes and 12 servers, 6M keys, likewise | Repair, MB/s from the kill | 67, 67, 64 | 101, 96, 103 |
+| | Auctions' p99 in the repair, ms | 5.6, 5.6, 5.5 | 10.1, 16.5, 13.6 |
+| | Relocations for a put, in the whole run | 1.01, 0.95, 0.88 | 1.30, 1.36, 1.33 |
+| 3 nodes and 6 servers, 54% live, no fault | Relocations for a put | 0.37, 0.36, 0.40 | 0.46, 0.47, 0.51 |
+| | Updates' p99, ms | 12.0, 11.5, 11.6 | 11.6, 12.0, 11.8 |
+
+So the kill fails nothing, but **the small pool pays with twice the relocations**. Repair is half again as fast, where the aim was four times, and auctions are later while it lasts.
+A trial with a paused steward gave no result on either commit, and the highest rate that passes was not measured.
+
 ## The claim on racks
 
 `survives_rack_loss` now also asks whether the nodes that are left could take the present puts. It goes by the cost of greedy cleaning under uniform puts at the fill that the loss would leave,
