@@ -1,6 +1,6 @@
 # Do named ledgers, the bridge and the new rules for stopping hold?
 
-2027-01-10. A tester who had written none of the changes ran real processes of 0.6.0, in a dev build on crowded cores. Most runs had three clients that
+2027-01-10. An independent check ran real processes of 0.6.0, in a dev build on crowded cores. Most runs had three clients that
 charged 64 budgets with `HS.SPEND`, and repeated each id until it was answered. Their record was then compared with the balances and with the feed. Each case ran once unless it says otherwise.
 
 One bug was found and fixed. Three cases that earlier entries had left open all show on real processes.
