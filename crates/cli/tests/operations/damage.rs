@@ -276,7 +276,7 @@ fn a_mend_undoes_no_put_over_a_damaged_budget() {
     assert_eq!((redis.del("budget"), redis.get("budget")), (Ok(1), Ok(None::<String>)));
 }
 
-/// The steward answers a referred lookup from its cache. No copy answers for a record with ids.
+/// The steward answers a referred lookup from its cache.
 #[test]
 fn a_hot_record_that_only_lookups_read_is_mended() {
     let local = two_servers();
