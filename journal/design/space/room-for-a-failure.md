@@ -50,6 +50,8 @@ A trial with a paused steward gave no result on either commit, and the highest r
 with 2 µs for a put, 1.3 µs for a relocation and 60% of each thread. Those costs were measured on one machine, and it knows nothing of the servers' cores or the links.
 We did not use the threads' measured load, since that is mostly lookups and would make the claim flicker.
 
+**A rack's loss under heavy load still fails requests.** In two runs of a debug build on saturated cores, 0.4% and 4.5% of the puts failed after the first 2 s, and 10% and 24% of the auctions. Holding cleaning back during repair is the next thing to try.
+
 ## One budget
 
 The copier and the cleaner each had a rule for the thread's spare time: one by its load in the last millisecond, and one that rose and fell every 20 ms. They are now two classes of one hierarchical token bucket, with the first rule.
