@@ -22,6 +22,8 @@ use crate::world::World;
 pub enum Links {
     /// The benchmark's cloud network, with a bidder on each node.
     Cloud,
+    /// The same bidders on crowded hosts, whose delays stay high for up to half a second.
+    Crowded,
     /// A loader on each node, and ports that it fills: the nodes' or the servers', in or out.
     Full,
     /// The same with the nodes' inward ports, of which one has a tenth of the others' rate.
@@ -68,7 +70,11 @@ impl Plan {
         let (nodes, servers) = (dice.pick(&[3, 4, 4, 6, 8]), dice.pick(&[3, 4, 4, 6]));
         let (nodes, servers) = (sizes.nodes.unwrap_or(nodes), sizes.servers.unwrap_or(servers));
         let is_noisy = dice.percent(50) || links == Links::Cloud;
-        let network = if is_noisy { Network::CLOUD } else { Network::QUIET };
+        let network = match links {
+            Links::Crowded => Network::CROWDED,
+            _ if is_noisy => Network::CLOUD,
+            _ => Network::QUIET,
+        };
         let network =
             sizes.time_out.map_or(network, |it| Network { least_time_out: it * MILLI, ..network });
         let mut plan = calm(nodes, servers, network, seed);
@@ -78,7 +84,7 @@ impl Plan {
         // Few and large puts fill a narrow port as many small ones fill a wide one, at less cost.
         let (rate, ports) = (dice.spread(8, 32) * MEGABIT, dice.below(6));
         let (auctions, under_way) = match links {
-            Links::Cloud => (dice.spread(50, 200), 0),
+            Links::Cloud | Links::Crowded => (dice.spread(50, 200), 0),
             _ => (dice.pick(&[0, 10]), dice.pick(&[128, 256, 512])),
         };
         let loader = Loader {

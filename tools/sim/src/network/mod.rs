@@ -22,6 +22,9 @@ const EPOCH: Nanos = 10 * MILLI;
 /// No delay is more than this many times the p99.
 const LONGEST_TAIL: u64 = 5;
 const PAUSES: (Nanos, Nanos) = (5 * MILLI, 30 * MILLI);
+/// How long a host stays crowded or not, and what being so adds to each of its round trips.
+const SPELLS: (Nanos, Nanos) = (50 * MILLI, 500 * MILLI);
+const CROWDING: (Nanos, Nanos) = (10 * MILLI, 70 * MILLI);
 
 /// What the network and the hosts do at all times. None of it is a fault, or excuses an error.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,8 @@ pub struct Network {
     pub queue: Nanos,
     /// The share of its time for which each process is paused, for 5 to 30 ms at once.
     pub paused_percent: u64,
+    /// The share of its time for which all of a host's packets are late, for 50 to 500 ms at once.
+    pub crowded_percent: u64,
 }
 
 /// What a host's port carries, for all its connections together.
@@ -64,6 +69,18 @@ impl Network {
         servers: Rates { outward: 4000 * MEGABIT, ..Rates::WIDE },
         queue: 20 * MILLI,
         paused_percent: 5,
+        crowded_percent: 0,
+    };
+
+    /// Virtual machines whose hosts take their time. A round trip takes 7 ms, and about 70 at p99.
+    pub const CROWDED: Self = Self {
+        round_trip: 5 * MILLI,
+        round_trip_p99: 30 * MILLI,
+        mtu: 9000,
+        lost_in_a_million: 0,
+        paused_percent: 10,
+        crowded_percent: 15,
+        ..Self::CLOUD
     };
 
     /// One switch, where only a full port delays or loses anything.
@@ -77,6 +94,7 @@ impl Network {
         servers: Rates::WIDE,
         queue: 40 * MILLI,
         paused_percent: 0,
+        crowded_percent: 0,
     };
 
     /// Half of the median is distance, and the rest is log-normal.
@@ -115,11 +133,14 @@ pub struct Fabric {
     /// The rates that a port has in place of the network's, and until when.
     narrowed: [Option<(Rates, Nanos)>; HOSTS],
     paths: FxHashMap<(usize, usize), Path>,
+    /// What each host adds to its round trips, and until when.
+    spells: [(Nanos, Nanos); HOSTS],
 }
 
 impl Fabric {
     pub fn new() -> Self {
-        Self { free_at: [[0; 2]; HOSTS], narrowed: [None; HOSTS], paths: FxHashMap::default() }
+        let (paths, spells) = (FxHashMap::default(), [(0, 0); HOSTS]);
+        Self { free_at: [[0; 2]; HOSTS], narrowed: [None; HOSTS], paths, spells }
     }
 }
 
@@ -163,12 +184,24 @@ impl World {
             self.tally.add("packets lost", 1);
             return None;
         }
+        let crowding = (self.crowding(from) + self.crowding(to)) / 2;
         let path = self.net.fabric.paths.entry((from.index(), to.index())).or_default();
         if left >= path.epoch_ends {
             (path.delay, path.epoch_ends) = (network.one_way(&mut self.dice), left + EPOCH);
         }
-        path.last_arrival = path.last_arrival.max(left + path.delay);
+        path.last_arrival = path.last_arrival.max(left + path.delay + crowding);
         Some(path.last_arrival)
+    }
+
+    fn crowding(&mut self, host: Host) -> Nanos {
+        let (percent, now) = (self.network().crowded_percent, self.now());
+        let (delay, until) = &mut self.net.fabric.spells[host.index()];
+        if percent > 0 && now >= *until {
+            let is_crowded = self.dice.percent(percent);
+            *delay = if is_crowded { self.dice.between(CROWDING.0, CROWDING.1) } else { 0 };
+            *until = now + self.dice.between(SPELLS.0, SPELLS.1);
+        }
+        *delay
     }
 
     fn post(&mut self, from: SocketId, payload: u64, header: tcp::Header) {
