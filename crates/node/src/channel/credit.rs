@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use hotshard_format::peer::Head;
-use hotshard_format::time::{LONG_LAG, Moment};
+use hotshard_format::time::Moment;
 
-use crate::channel::window::{Aim, Carried, Control, Sample, part};
+use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 
 /// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
@@ -19,6 +19,8 @@ const BULK_TARGET: Duration = Duration::from_millis(10);
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
 const BURST: usize = 4 << 10;
+/// What credit may grow to before anything is completed.
+const FIRST: usize = 32 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,15 +86,14 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
-    completed: Carried,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
 }
 
 impl Grant {
-    /// What the origin has had answered in about the last [`LONG_LAG`].
+    /// What the origin has had answered in about the last [`MEMORY`].
     pub fn completed(&self) -> usize {
-        self.completed.bytes()
+        self.control.carried()
     }
 }
 
@@ -142,8 +143,6 @@ impl Credit {
         // A relayed frame may have been overtaken.
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
-        grant.completed.add(completed, LONG_LAG, now);
-        grant.most = BURST + grant.completed().max(share);
         let sample = Sample {
             in_flight: head.owed.get() as usize,
             completed,
@@ -152,7 +151,8 @@ impl Credit {
             delay,
         };
         let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
-        let (target, share) = (target + 2 * lag, part(share, target, LONG_LAG));
-        grant.control.follow(sample, Aim { target, burst: BURST + share, share }, now);
+        let (target, part) = (target + 2 * lag, part(share, target, MEMORY));
+        grant.control.follow(sample, Aim { target, burst: BURST + part, share: part }, now);
+        grant.most = FIRST + 2 * grant.completed().max(share);
     }
 }

@@ -24,6 +24,7 @@
 
 mod agenda;
 mod budget;
+pub mod control;
 pub mod coordinators;
 pub mod credit;
 mod detour;

@@ -318,6 +318,7 @@ impl Steward {
             busy_micros: ctx.counters.busy_micros,
             live_writes: self.live_writes,
             queueing: ctx.pool.queueing(),
+            distance: ctx.pool.waits(ctx.now).0,
         });
     }
 

@@ -15,6 +15,8 @@ const RATES: (f64, f64) = (100_000.0, 1000.0);
 /// Nothing is to spare once the node is this busy, or requests queue for this long in the pool.
 pub const BUSY: f64 = 0.6;
 const QUEUEING: Duration = Duration::from_millis(1);
+/// Between machines, round trips waver by several times their least with no queue at all.
+const DISTANCES: u32 = 4;
 /// The time over which those two are averaged.
 const SMOOTHING: Duration = Duration::from_millis(50);
 
@@ -25,6 +27,8 @@ pub struct Reading {
     pub busy_micros: u64,
     pub live_writes: u64,
     pub queueing: Duration,
+    /// The pool's round trip with no queue.
+    pub distance: Duration,
 }
 
 #[derive(Default)]
@@ -74,7 +78,9 @@ impl Spare {
         let (before, now) = (std::mem::replace(&mut self.last, reading), reading.now);
         let passed = (now - before.now).as_secs_f64().max(1e-6);
         let busy = (reading.busy_micros - before.busy_micros) as f64 / 1e6 / passed;
-        let strain = (busy.min(1.0) / BUSY).max(reading.queueing.div_duration_f64(QUEUEING));
+        let queueing =
+            reading.queueing.div_duration_f64(QUEUEING.max(DISTANCES * reading.distance));
+        let strain = (busy.min(1.0) / BUSY).max(queueing);
         self.strain +=
             (strain.min(2.0) - self.strain) * passed / (passed + SMOOTHING.as_secs_f64());
         if reading.live_writes > before.live_writes {
@@ -135,6 +141,15 @@ mod tests {
             steward.has_lookups() && steward.rate().is_some()
         });
         assert_eq!(yields, [true, false]);
+    }
+
+    #[test]
+    fn the_jitter_of_a_long_path_leaves_bulk_work_its_time() {
+        let step = |_, it: &mut Reading| {
+            it.live_writes += 1;
+            (it.distance, it.queueing) = (Duration::from_millis(1), Duration::from_millis(2));
+        };
+        assert!(rate(step).unwrap() > 20 * RATES.1 as u64);
     }
 
     #[test]

@@ -35,7 +35,7 @@ use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_map::{Map, Shard};
 use hotshard_wire::verb::Verb;
 
-use crate::channel::window::Control;
+use crate::channel::control::Control;
 use crate::clocks::cutoff::Dates;
 use crate::context::Context;
 use crate::context::purpose::Purpose;

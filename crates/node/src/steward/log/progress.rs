@@ -11,7 +11,7 @@ use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
 use super::write_back::WriteBack;
 use super::{Log, long_batch};
-use crate::channel::window::{Aim, Sample};
+use crate::channel::control::{Aim, Sample};
 use crate::context::Context;
 use crate::steward::RECHECK;
 
