@@ -191,6 +191,13 @@ impl<'a> Fields<'a> {
         count
     }
 
+    /// The length of the fields that lie wholly within so many first bytes.
+    pub(crate) fn whole_within(self, bytes: usize) -> usize {
+        let mut rest = self;
+        rest.skip(self.0.len() - bytes);
+        self.0.len() - rest.0.len()
+    }
+
     /// Counts the fields.
     pub fn len(mut self) -> usize {
         self.skip(0)

@@ -14,6 +14,7 @@ pub mod lateness;
 pub mod lease;
 pub mod location;
 pub mod packed;
+pub mod patch;
 pub mod peer;
 pub mod record;
 pub mod rules;

@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::{Fields, MARK_BYTES};
+use crate::patch::Patch;
 use crate::rules::{Rule, upheld};
 use crate::seen::{Chunks, LossMark, Seen};
 use crate::slot::Slot;
@@ -47,6 +48,7 @@ const HASH: u16 = 1;
 const HAS_IDS: u16 = 2;
 const TOMBSTONE: u16 = 4;
 const CHUNK: u16 = 8;
+const PATCH: u16 = TOMBSTONE | CHUNK;
 const LOSS_AT: u32 = u16::BITS - LossMark::BITS;
 
 /// A record's role, kind and mark, as its head has them.
@@ -61,6 +63,7 @@ impl Flags {
                 | (u16::from(!record.ids.is_empty()) * HAS_IDS)
                 | (u16::from(record.role == Role::Tombstone) * TOMBSTONE)
                 | (u16::from(record.role == Role::Chunk) * CHUNK)
+                | (u16::from(record.role == Role::Patch) * PATCH)
                 | record.loss.map_or(0, |mark| mark.0.get() << LOSS_AT),
         )
     }
@@ -72,14 +75,15 @@ impl Flags {
         let role = match self.0 & (TOMBSTONE | CHUNK) {
             0 => Role::Value,
             TOMBSTONE => Role::Tombstone,
-            _ => Role::Chunk,
+            CHUNK => Role::Chunk,
+            _ => Role::Patch,
         };
         let loss = NonZeroU16::new(self.0 >> LOSS_AT).map(LossMark);
         Record { role, kind, loss, ..Record::default() }
     }
 }
 
-/// What a record is for. Only stewards read any but a value, so the others' slots are hidden.
+/// What a record is for. Only stewards read tombstones and chunks, so their slots are hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {
     #[default]
@@ -88,6 +92,9 @@ pub enum Role {
     Tombstone,
     /// Has older ids of a key as its value.
     Chunk,
+    /// Stands for a value's record, but has a [`Patch`] as its value. It is [joined](Record::joined) with its base
+    /// as soon as it is read.
+    Patch,
 }
 
 /// What sort of value a key holds.
@@ -130,6 +137,8 @@ pub struct Record<'a> {
     pub loss: Option<LossMark>,
     /// Its value is long, but is from a pool format that had no digests.
     pub lacks_digest: bool,
+    /// The patch that gave its value, if any did. It is no part of what is encoded.
+    pub patch: &'a [u8],
 }
 
 impl<'a> Record<'a> {
@@ -153,7 +162,7 @@ impl<'a> Record<'a> {
         let is_intact = match digest {
             None => head.covers(whole, at, checksums),
             Some(digest) => {
-                Self::decode_start(whole, at, checksums).is_some()
+                Self::decode_own_start(whole, at, checksums).is_some()
                     && digest == checksums.of_content(&whole[record.value_at()..])
             }
         };
@@ -166,9 +175,29 @@ impl<'a> Record<'a> {
         size_of::<Head>() + key.len() + size_of::<U64>() + MARK_BYTES
     }
 
-    /// Reads the start of a record that has a digest, and gives its value's length too. The record has no ids,
-    /// and only as much of its value as [`Self::first_expiry`] needs.
+    /// Reads the start of a record that has a digest, or a whole patch, and gives the value's length too. The
+    /// record has no ids, and only as much of its value as [`Self::first_expiry`] needs.
     pub fn decode_start(
+        bytes: &'a [u8],
+        at: Address,
+        checksums: &Checksums,
+    ) -> Option<(Self, usize)> {
+        match Self::decode_head(bytes)?.1.role {
+            Role::Patch => Self::decode(bytes, at, checksums)?.start_of_patched(),
+            _ => Self::decode_own_start(bytes, at, checksums),
+        }
+    }
+
+    /// What [`Self::decode_start`] gives for this record, if it is a patch.
+    pub fn start_of_patched(self) -> Option<(Self, usize)> {
+        let length = self.as_patch()?.length();
+        Some((
+            Self { role: Role::Value, value: &self.value[..MARK_BYTES], ids: &[], ..self },
+            length,
+        ))
+    }
+
+    fn decode_own_start(
         bytes: &'a [u8],
         at: Address,
         checksums: &Checksums,
@@ -197,6 +226,26 @@ impl<'a> Record<'a> {
         let (chunks, list) = Chunks::read_from_prefix(self.ids).unwrap_or_default();
         let expires = Some(Seen::latest(Seen::all_in(list)).max(chunks.until()).as_expiry());
         Self { key: self.key, role: Role::Tombstone, expires, ids: self.ids, ..Self::default() }
+    }
+
+    /// Its value, if that is a patch.
+    #[inline]
+    pub fn as_patch(&self) -> Option<Patch<'a>> {
+        (self.role == Role::Patch).then(|| Patch::decode(self.value))?
+    }
+
+    /// The value's record that this patch stands for, given the `value` that it makes of its base.
+    pub fn joined(self, value: &'a [u8]) -> Self {
+        Self { role: Role::Value, value, patch: self.value, ..self }
+    }
+
+    /// What is stored for it, which is its patch if it has one.
+    #[inline]
+    pub fn stored(self) -> Self {
+        match self.patch {
+            [] => self,
+            value => Self { role: Role::Patch, value, patch: &[], lacks_digest: false, ..self },
+        }
     }
 
     /// What readers see of it.
@@ -242,7 +291,11 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn slot(&self, tag: u32, offset: u32) -> Slot {
         let slot = Slot::in_batch(tag, offset, self.length() as u32, self.first_expiry().is_some());
-        if self.role == Role::Value { slot } else { slot.hidden() }
+        match self.as_patch() {
+            Some(patch) => slot.with_base(patch.base()),
+            None if self.role == Role::Value => slot,
+            None => slot.hidden(),
+        }
     }
 
     /// Appends the record with a checksum that does not cover an address yet.

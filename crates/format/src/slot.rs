@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::Address;
 use crate::ids::{SegmentId, ShardId};
+use crate::rules::{Rule, upheld};
 
 /// The size of a slot.
 pub const SLOT_BYTES: usize = 24;
@@ -63,6 +65,9 @@ impl KeyProof {
 /// the [`KeyProof`] or zero (59). An empty slot has tag zero and keeps a version. A hidden slot has no proof, and
 /// the bit for a hash then says that it is [buried](Slot::buried).
 ///
+/// The slot of a [patch](crate::patch) points at its base too. It has size class 1, which no record has, and in
+/// place of a proof the patch's size class, and the base's size class, offset and segment.
+///
 /// The version is that of the batch which last changed this one slot, so no content recurs at an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slot {
@@ -84,6 +89,7 @@ const HIDDEN: (u32, u32) = (127, 1);
 const HASH_AT: u32 = 4;
 const PROOF_AT: u32 = HASH_AT + 1;
 const TOP_VERSION: u64 = (1 << HASH_AT) - 1;
+const PATCHED: u64 = 1;
 
 impl Slot {
     /// Versions have this many bits, and never wrap. At 100,000 batches a second they last 44 years.
@@ -148,6 +154,56 @@ impl Slot {
         Self { top: self.top & TOP_VERSION | proven, ..self }
     }
 
+    /// This slot of a patch, whose base lies at this address and has this size.
+    pub(crate) fn with_base(self, (at, size): (Address, u32)) -> Self {
+        let fields = [
+            (at.segment.0.into(), SEGMENT),
+            ((at.offset / 8).into(), OFFSET),
+            (size_class(size).into(), SIZE),
+            (self.field(SIZE), SIZE),
+        ];
+        let bits = fields
+            .into_iter()
+            .fold(0, |bits, (value, (_, width)): (u64, _)| bits << width | (value % (1 << width)));
+        Self { top: self.top & TOP_VERSION | bits << PROOF_AT, ..self.with(SIZE, PATCHED) }
+    }
+
+    #[inline]
+    pub fn is_patched(self) -> bool {
+        self.field(SIZE) == PATCHED
+    }
+
+    /// This slot without any base.
+    #[inline]
+    pub fn own(self) -> Self {
+        if !self.is_patched() {
+            return self;
+        }
+        let class = (self.top >> PROOF_AT) % (1 << SIZE.1);
+        Self { top: self.top & TOP_VERSION, ..self.with(SIZE, class) }
+    }
+
+    /// A slot for its patch's base, or this one if its record is whole.
+    #[inline]
+    pub fn base(self) -> Self {
+        if !self.is_patched() {
+            return self;
+        }
+        let mut bits = self.top >> (PROOF_AT + SIZE.1);
+        [SIZE, OFFSET, SEGMENT].into_iter().fold(self.own(), |slot, field| {
+            let value = bits % (1 << field.1);
+            bits >>= field.1;
+            slot.with(field, value)
+        })
+    }
+
+    /// A slot for each record that it keeps alive. Whoever asks which segments a slot needs must go by these.
+    #[inline]
+    pub fn parts(self) -> impl Iterator<Item = Self> + Clone {
+        let has_base = self.is_patched() && upheld(Rule::BaseIsLive);
+        std::iter::once(self.own()).chain(has_base.then(|| self.base()))
+    }
+
     /// Whether it has a [proof](Self::proof), and its key holds a hash.
     #[inline]
     pub fn proves_hash(self) -> bool {
@@ -158,7 +214,7 @@ impl Slot {
     /// none. Without it, only the record says whose the slot is.
     #[inline]
     pub fn proof(self) -> Option<KeyProof> {
-        NonZeroU64::new(self.top >> PROOF_AT).map(KeyProof)
+        NonZeroU64::new(self.top >> PROOF_AT).filter(|_| !self.is_patched()).map(KeyProof)
     }
 
     #[inline]
@@ -186,7 +242,7 @@ impl Slot {
 
     /// This slot of a value, once the key is deleted and the record stays where it is as [its tombstone](crate::record::Record::buried).
     pub fn buried(self) -> Self {
-        Self { top: self.top & TOP_VERSION | 1 << HASH_AT, ..self.hidden().with(EXPIRING, 1) }
+        Self { top: self.top & TOP_VERSION | 1 << HASH_AT, ..self.own().hidden().with(EXPIRING, 1) }
     }
 
     #[inline]
@@ -216,11 +272,16 @@ impl Slot {
         self.low as u32
     }
 
-    /// At least the record's length, and at most a sixteenth more.
+    /// At least the length of the record and of any base, and at most a sixteenth more.
     #[inline]
     pub fn size(self) -> u32 {
-        let class = self.field(SIZE) as u32;
-        8 * if class < 16 { class } else { (16 + class % 16) << (class / 16 - 1) }
+        match self.field(SIZE) {
+            PATCHED => {
+                let class = |nth| u32::from((self.top >> (PROOF_AT + nth * SIZE.1)) as u8);
+                size_of_class(class(0)) + size_of_class(class(1))
+            }
+            class => size_of_class(class as u32),
+        }
     }
 
     /// Whether the record has an expiry time.
@@ -287,6 +348,11 @@ fn size_class(length: u32) -> u32 {
     16 * shift + units.div_ceil(1 << shift)
 }
 
+#[inline]
+fn size_of_class(class: u32) -> u32 {
+    8 * if class < 16 { class } else { (16 + class % 16) << (class / 16 - 1) }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -312,6 +378,22 @@ mod tests {
             );
             prop_assert_eq!(slot.proves_hash(), is_hash);
             prop_assert!((length..=length + length / 16 + 8).contains(&slot.size()));
+        }
+
+        #[test]
+        fn a_patchs_slot_has_both_records(
+            tag in 1u32.., places in [(0..crate::MAX_SEGMENTS, 0u32..1 << 21, 24u32..2 << 20), (0..crate::MAX_SEGMENTS, 0u32..1 << 21, 24u32..2 << 20)],
+            version in 0..1u64 << Slot::VERSION_BITS,
+        ) {
+            let [own, base] = places.map(|(segment, at, length)| {
+                Slot::in_batch(tag, 0, length, false).with_version(version).placed(SegmentId(segment), at * 8)
+            });
+            let at = Address { segment: base.segment(), born: Default::default(), offset: base.offset() };
+            let slot = Slot::in_batch(tag, 0, own.size(), false).with_base((at, base.size()));
+            let slot = slot.with_version(version).placed(own.segment(), own.offset());
+            prop_assert!(slot.is_visible() && slot.proof().is_none() && !slot.proves_hash() && !slot.is_lost());
+            prop_assert_eq!((Vec::from_iter(slot.parts()), slot.size()), (vec![own, base], own.size() + base.size()));
+            prop_assert_eq!(Vec::from_iter(slot.buried().parts()), [own.buried()]);
         }
     }
 }

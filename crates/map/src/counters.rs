@@ -71,6 +71,8 @@ counters! {
     search_steps,
     /// About how many bytes of the log clients' writes took
     stored_bytes,
+    /// Changes to long hashes that were logged without the rest of the hash
+    patches,
     /// Expired keys that were deleted
     expirations,
     /// Keys with ids that went while the pool had no room for their tombstones

@@ -191,7 +191,8 @@ impl Map {
     #[inline]
     pub fn known_record(&self, slot: Slot, version: MapVersion) -> Option<(Address, u32)> {
         let born = self.segment(slot.segment()).filter(|row| row.born <= version)?.born;
-        let length = slot.size().min(self.settings.segment_bytes.saturating_sub(slot.offset()));
+        let length =
+            slot.own().size().min(self.settings.segment_bytes.saturating_sub(slot.offset()));
         Some((Address { segment: slot.segment(), born, offset: slot.offset() }, length))
     }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Map;
+
 /// The newest release whose messages and stored formats every process of the cluster knows. A process
 /// sends and stores nothing newer, whatever its own release is. It only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,6 +16,14 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(6);
     /// That of this release.
     pub const LATEST: Self = Self::FIRST;
+}
+
+impl Map {
+    /// Whether every process can read [patches](hotshard_format::patch), so that stewards may log them.
+    #[inline]
+    pub fn allows_patches(&self) -> bool {
+        self.globals.cluster_version >= ClusterVersion(6)
+    }
 }
 
 impl Default for ClusterVersion {

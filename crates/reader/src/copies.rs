@@ -19,6 +19,7 @@ use hotshard_wire::prefetch::{prefetch, prefetch_start};
 
 use crate::Version;
 use crate::batch::Key;
+use crate::lookup::patched::Base;
 
 /// The places that one fingerprint's copy may take.
 const WAYS: usize = 4;
@@ -51,6 +52,8 @@ pub(crate) struct Copy {
     is_idle: bool,
     /// A large value is here and not in `bytes`, so that answers can share it.
     large: Option<Arc<Vec<u8>>>,
+    /// If the record is a patch, its base, so that the next change costs only its own patch.
+    base: Option<Base>,
     pub grant: Option<Grant>,
     /// Until when it is restless, and its address when that was set.
     restless: (Moment, Address),
@@ -190,18 +193,19 @@ impl Copies {
         of: Key,
         at: Address,
         record: Record<'_>,
-        large: Option<&Arc<Vec<u8>>>,
+        (large, base): (Option<&Arc<Vec<u8>>>, Option<&Base>),
     ) {
         let (taken, budget, key) = (self.taken, self.budget, record.key);
         let (Some(way), Some(copy)) = (of.way(), self.of(of)) else { return };
         let Content { kind, value, expires } = record.content();
-        let taken = taken - copy.size() + (size_of::<Copy>() + key.len() + value.len()) as u64;
+        let bytes = key.len() + value.len() + base.map_or(0, |it| it.1.len());
+        let taken = taken - copy.size() + (size_of::<Copy>() + bytes) as u64;
         if taken > budget {
             self.vacate(self.marked(of.of).0, way);
             return self.evict();
         }
         let value = if large.is_some() { &[] } else { value };
-        copy.large = large.cloned();
+        (copy.large, copy.base) = (large.cloned(), base.cloned());
         if copy.bytes.len() == key.len() + value.len() {
             copy.bytes[..key.len()].copy_from_slice(key);
             copy.bytes[key.len()..].copy_from_slice(value);
@@ -286,6 +290,7 @@ impl Copy {
             kind,
             is_idle,
             large: None,
+            base: None,
             grant,
             restless,
         }
@@ -343,6 +348,12 @@ impl Copy {
         self.large.as_ref()
     }
 
+    /// The whole record at this address, if it has that.
+    pub fn base(&self, at: Address) -> Option<Base> {
+        let own = |it: Record<'_>| self.large.clone().unwrap_or_else(|| Arc::new(it.value.into()));
+        self.base.clone().filter(|it| it.0 == at).or_else(|| Some((at, own(self.record(at)?))))
+    }
+
     /// The owner that has granted the record which it has.
     #[inline]
     pub fn granter(&self) -> Option<Incarnation> {
@@ -355,7 +366,8 @@ impl Copy {
     }
 
     fn size(&self) -> u64 {
-        (size_of::<Self>() + self.bytes.len() + self.large_value().map_or(0, |it| it.len())) as u64
+        let shared = self.large.iter().chain(self.base.as_ref().map(|it| &it.1));
+        (size_of::<Self>() + self.bytes.len() + shared.map(|it| it.len()).sum::<usize>()) as u64
     }
 }
 
@@ -380,7 +392,7 @@ mod tests {
                 match action {
                     0 => copies.evict(),
                     1 => _ = copies.seek(of),
-                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }, (action == 3).then(|| Arc::new(value.clone())).as_ref()),
+                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }, ((action == 3).then(|| Arc::new(value.clone())).as_ref(), None)),
                 }
                 for earlier in 0..=step {
                     if let Some(record) = copies.get(of).and_then(|copy| copy.record(at(earlier))) {

@@ -7,6 +7,7 @@ use hotshard_format::record::Record;
 
 use crate::atlas::Atlas;
 use crate::batch::{Batch, Key};
+use crate::lookup::patched::Join;
 use crate::lookup::{Lookup, Means};
 use crate::lookups::LARGE;
 use crate::parcels::{Source, Step, Want};
@@ -82,10 +83,30 @@ impl<H: Host> Steps<'_, H> {
         if let (Some(bytes), None) = (bytes, record) {
             self.means.suspects.records.push((at, bytes.len() as u32));
         }
-        let large = record.map(|it| it.value).filter(|value| value.len() >= LARGE);
+        let keys = self.means.fetches.remove(&at).expect("a shared read has its keys");
+        let large = record.map(|it| it.value).filter(|it| it.len() >= LARGE && !keys.is_empty());
         let large = large.map(|value| Arc::new(value.to_vec()));
-        for key in self.means.fetches.remove(&at).expect("a shared read has its keys") {
+        for key in keys {
             step!(self, key, |it| record.map(|record| it.answer(at, record, large.as_ref())));
+        }
+        for (at, join) in self.means.joins.take_in(at, bytes.zip(record)) {
+            self.end_join(at, join);
+        }
+    }
+
+    /// The same for the value that a patch makes of its base.
+    fn end_join(&mut self, at: Address, Join { keys, patch, base }: Join) {
+        let record = patch.as_ref().and_then(|it| Record::decode(it, at, self.host.checksums()));
+        let all = record.zip(base).and_then(|(record, base)| {
+            let patch = record.as_patch().filter(|it| it.base().0 == base.0)?;
+            Some((record, Arc::new(patch.applied_to(&base.1)?), base))
+        });
+        for key in keys {
+            step!(self, key, |it| all.as_ref().map(|(patch, value, base)| it.joined(
+                (at, *patch),
+                base,
+                value
+            )));
         }
     }
 

@@ -35,6 +35,9 @@ struct Args {
     /// Also use fields that expire, budgets in fields, and caps
     #[arg(long)]
     campaigns: bool,
+    /// Also change hashes that are long enough to be logged as patches
+    #[arg(long)]
+    large_hashes: bool,
     /// Also run a ledger, and check its feed
     #[arg(long)]
     ledger: bool,
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
             let plan = if args.noise { plan.with_noise() } else { plan };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.campaigns { plan.with_campaigns() } else { plan };
+            let plan = if args.large_hashes { plan.with_large_hashes() } else { plan };
             let plan = if args.ledger { plan.with_ledger() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };

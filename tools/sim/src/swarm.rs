@@ -14,6 +14,7 @@ use crate::host::{COORDINATORS, Host, MOST_NODES, MOST_SERVERS};
 use crate::plan::{Fault, Load, Plan, Setup, Who};
 use crate::scenes::{self, Author, Story};
 use crate::slowness::{Course, Slowness};
+use crate::workload::LARGE_HASHES;
 
 /// What a seed dwells on. Consecutive seeds take the themes in turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -116,6 +117,17 @@ impl Plan {
     pub fn with_campaigns(mut self) -> Self {
         self.load.campaigns = true;
         self.load.expiring_percent = self.load.expiring_percent.max(50);
+        self
+    }
+
+    /// Has the clients change [large hashes](Load::large_hash_bytes) too, and gives the pool the room for those.
+    pub fn with_large_hashes(mut self) -> Self {
+        let (segment, sharers) =
+            (u64::from(self.setup.segment_bytes), self.setup.servers as u64 - 1);
+        let bytes = (segment / 6).min(12 << 10);
+        let live = self.load.keys.min(LARGE_HASHES) as u64 * bytes;
+        self.load.large_hash_bytes = bytes as usize;
+        self.setup.region_bytes += (4 * live).div_ceil(segment * sharers.max(2)) * segment;
         self
     }
 
@@ -293,6 +305,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         hurried_percent: dice.pick(&[1, 1, 10, 50]),
         reuses_ids: true,
         campaigns: false,
+        large_hash_bytes: 0,
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),
         expire_at: None,

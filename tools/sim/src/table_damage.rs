@@ -125,7 +125,8 @@ impl World {
             let cells = cells_in(table.map_or(&[], |it| &it[..row.tables.bytes() as usize]));
             let slots =
                 (0..).zip(cells).filter_map(|(position, cell)| checks.corrected(position, &cell));
-            row.tables.are_lost() || slots.filter(|it| !it.is_empty()).any(is_damaged)
+            row.tables.are_lost()
+                || slots.filter(|it| !it.is_empty()).flat_map(Slot::parts).any(is_damaged)
         });
         lacking.map(|(id, _)| id).collect()
     }

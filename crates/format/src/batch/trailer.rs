@@ -72,6 +72,8 @@ impl Packer {
         match *entry {
             Entry::Update(Update { shard, epoch, position, slot })
                 if let Some((bare, length)) = record
+                    // A patch may be damaged in the replica that is read, and its slot must keep the base.
+                    && !slot.is_patched()
                     && slot == bare.with_version(slot.version())
                     && slot.offset() == HEAD as u32 + self.passed =>
             {

@@ -94,9 +94,15 @@ impl Context {
     /// Whether the slot's record has failed its check, and a server that is down has another replica.
     pub fn awaits_replica(&self, slot: Slot) -> bool {
         let is_down = |it: &Extent| self.map.servers.get(&it.server).is_some_and(|row| !row.up);
-        let record = self.map.known_record(slot, self.map.version);
-        record.is_some_and(|(at, _)| self.damage.misreads.contains_key(&at))
-            && self.map.segment(slot.segment()).is_some_and(|row| row.replicas.iter().any(is_down))
+        slot.parts().filter_map(|part| self.map.known_record(part, self.map.version)).any(
+            |(at, _)| {
+                self.damage.misreads.contains_key(&at)
+                    && self
+                        .map
+                        .segment(at.segment)
+                        .is_some_and(|row| row.replicas.iter().any(is_down))
+            },
+        )
     }
 
     /// Tells the coordinators if a server that is down holds one of these replicas of something damaged.

@@ -210,7 +210,8 @@ impl Context {
         if slot.is_lost() {
             return Err(Unreadable::Lost);
         }
-        let length = slot.size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
+        let length =
+            slot.own().size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
         self.read_span(Span { segment: slot.segment(), offset: slot.offset(), length }, reader)
     }
 

@@ -10,6 +10,7 @@ use hotshard_reader::ParcelId;
 use crate::channel::pool::Token;
 use crate::context::asker::Waiter;
 use crate::context::tokens::{Advance, Bundle, Fetch, FreshRun, QueueId, Reply};
+use crate::steward::owned_record::OwnedRecord;
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
 #[derive(Debug, Default)]
@@ -27,6 +28,8 @@ pub enum Purpose {
     Load,
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
+    /// The same for the base of a patch that was read so.
+    Base(Address, Box<Unjoined>),
     /// A part of one replica of a log, or other bytes that their reader polls for.
     Log(Reply),
     /// This life's own watermark.
@@ -83,15 +86,14 @@ impl Token for Purpose {
     const HEARTBEAT: Self = Self::Heartbeat;
 
     fn address(&self) -> Option<Address> {
-        if let Self::Segment(at, _) = self { Some(*at) } else { None }
+        if let Self::Segment(at, _) | Self::Base(at, _) = self { Some(*at) } else { None }
     }
 
     #[inline]
     fn holds_up_a_lookup(&self) -> bool {
         match self {
-            Self::Segment(_, reader) => {
-                matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
-            }
+            Self::Segment(_, reader) => reader.is_lookup(),
+            Self::Base(_, patch) => patch.reader.is_lookup(),
             Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
             other => matches!(other, Self::Parcel(_)),
         }
@@ -105,10 +107,9 @@ impl Token for Purpose {
     #[inline]
     fn refused_at(&self) -> Option<usize> {
         match self {
-            Self::Segment(_, Reader::Cache(..)) => Some(1),
-            Self::Segment(_, Reader::Lookup(_))
-            | Self::Buckets(Fetch { waiter: Waiter::Lookup(_), first: None, .. }) => Some(2),
-            Self::Segment(_, Reader::Write(..)) => Some(3),
+            Self::Segment(_, reader) => reader.refused_at(),
+            Self::Base(_, patch) => patch.reader.refused_at(),
+            Self::Buckets(Fetch { waiter: Waiter::Lookup(_), first: None, .. }) => Some(2),
             _ => None,
         }
     }
@@ -127,6 +128,35 @@ pub enum Reader {
     /// A key's queue wants the record that its writes apply to.
     Write(QueueId, Slot),
     Cache(Fingerprint, Slot),
+}
+
+impl Reader {
+    #[inline]
+    fn is_lookup(&self) -> bool {
+        matches!(self, Self::Lookup(_) | Self::LargeLookup(..))
+    }
+
+    #[inline]
+    fn refused_at(&self) -> Option<usize> {
+        match self {
+            Self::Cache(..) => Some(1),
+            Self::Lookup(_) => Some(2),
+            Self::Write(..) => Some(3),
+            _ => None,
+        }
+    }
+
+    /// Whether it outlives an eviction, as the origin does.
+    pub fn is_origins(&self) -> bool {
+        !matches!(self, Self::Write(..) | Self::Cache(..))
+    }
+}
+
+/// A patch that waits for its base.
+#[derive(Debug)]
+pub struct Unjoined {
+    pub reader: Reader,
+    pub patch: OwnedRecord,
 }
 
 /// A verb of a recovery.

@@ -47,7 +47,7 @@ impl Corrector {
     pub fn records(&mut self, batch: &mut Checked, checksums: &Checksums) {
         for slot in batch.damaged(checksums) {
             let (at, start) = (batch.at, slot.offset() as usize);
-            let range = start..batch.bytes.len().min(start + slot.size() as usize);
+            let range = start..batch.bytes.len().min(start + slot.own().size() as usize);
             // A flip in a length must not make a try hash more than the record.
             let (hashed, bytes) = (range.len(), &mut batch.bytes[..range.end]);
             self.undo(bytes, range, hashed, |bytes| {

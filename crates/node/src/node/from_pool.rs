@@ -1,7 +1,6 @@
 //! Hands each result from a memory server to the part that asked for it.
 
 use hotshard_format::ids::ServerId;
-use hotshard_format::record::Record;
 use hotshard_format::time::Moment;
 use hotshard_map::{Errand, StampWords, ToCoordinator};
 use hotshard_wire::region;
@@ -88,7 +87,6 @@ impl Node {
         if purpose.transfers_a_table() {
             self.last_transfer = ctx.now;
         }
-        let mut record = |at| ctx.check_record(server, at, result);
         match purpose {
             Purpose::Proof(number) => {
                 let passes = result.is_some_and(|word| ctx.pool.passes_fence(word));
@@ -101,13 +99,8 @@ impl Node {
             }
             Purpose::Load => result.into_iter().for_each(|word| self.gauge.heard(ctx, word)),
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
-            Purpose::Segment(at, Reader::Write(id, slot)) => {
-                let record = record(at);
-                life.steward.record_read(ctx, id, slot, record);
-            }
-            Purpose::Segment(at, Reader::Cache(of, slot)) => {
-                record(at).into_iter().for_each(|record| life.steward.warmed(of, slot, record));
-            }
+            Purpose::Segment(at, reader) => self.segment_read(reader, (server, at), result),
+            Purpose::Base(at, patch) => self.base_read(&patch, (server, at), result),
             Purpose::Log(reply) => reply.set(result),
             Purpose::CatchUp(slot) => life.steward.stale_swapped(slot, result),
             Purpose::Buckets(fetch) => life.steward.fetched(ctx, fetch, (server, result)),
@@ -134,43 +127,19 @@ impl Node {
                 life.recoverer.answered(evicted, server, step, result)
             }
             Purpose::Nothing | Purpose::Post => {}
-            Purpose::Segment(..) | Purpose::Parcel(_) => {
-                self.origin_purpose(server, purpose, result)
-            }
+            Purpose::Parcel(id) => self.reader.received(ctx, id, result),
         }
     }
 
     /// The origin outlives an eviction, so its purposes must come back even then.
-    #[inline]
-    pub(super) fn origin_purpose(
-        &mut self,
-        server: ServerId,
-        purpose: Purpose,
-        result: Option<&[u8]>,
-    ) {
-        let (ctx, origin) = (&mut self.ctx, &mut self.origin);
-        let mut record = |at| ctx.check_record(server, at, result);
-        match purpose {
-            Purpose::Segment(at, Reader::Lookup(request)) => {
-                let record = record(at);
-                origin.record_read(ctx, request, record);
-            }
-            Purpose::Segment(at, Reader::LargeLookup(request, bytes)) => {
-                let record = record(at);
-                origin.large_read_ended(bytes);
-                origin.record_read(ctx, request, record);
-            }
-            Purpose::Segment(at, Reader::Scan(request, attempt)) => {
-                let record = record(at);
-                origin.scanned(ctx, request, attempt, record);
-            }
-            Purpose::Segment(at, Reader::ScanStart(request, attempt)) => {
-                let start =
-                    result.and_then(|bytes| Record::decode_start(bytes, at, &ctx.checksums));
-                origin.start_scanned(ctx, request, attempt, start.map(|(start, _)| start));
-            }
-            Purpose::Parcel(id) => self.reader.received(ctx, id, result),
-            _ => {}
+    pub(super) fn origin_purpose(&mut self, purpose: Purpose) {
+        let is_origins = match &purpose {
+            Purpose::Segment(_, reader) => reader.is_origins(),
+            Purpose::Base(_, unjoined) => unjoined.reader.is_origins(),
+            other => matches!(other, Purpose::Parcel(_)),
+        };
+        if is_origins {
+            self.result(ServerId::default(), purpose, None);
         }
     }
 }

@@ -204,7 +204,7 @@ impl Steward {
             }
             Err(Unreadable::ForNow) => None,
             Err(Unreadable::Lost) => {
-                self.cleaner.damaged.insert(slot.segment());
+                self.cleaner.damaged.extend(slot.parts().map(Slot::segment));
                 Some(Fresh::Record(slot, None))
             }
         };
@@ -220,7 +220,7 @@ impl Steward {
             let Some(shard) = shards.get_mut(id.of.shard()) else { return Some(Wait::Retry) };
             let found = shard.index.find(id.of.tag());
             let mut may_end = found.is_some();
-            for &(_, slot) in found.iter().flatten() {
+            for slot in found.iter().flatten().flat_map(|(_, slot)| slot.parts()) {
                 let state = ctx.map.segment(slot.segment()).map(|row| row.state);
                 if !slot.is_lost() && state == Some(SegmentState::Victim) {
                     cleaner.damaged.insert(slot.segment());

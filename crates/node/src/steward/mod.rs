@@ -7,7 +7,7 @@ mod budget;
 mod inputs;
 mod last_index;
 mod log;
-mod owned_record;
+pub mod owned_record;
 mod read;
 mod shard;
 pub mod spare;

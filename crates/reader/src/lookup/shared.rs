@@ -31,17 +31,22 @@ impl Means {
 
 impl<H: Host> Lookup<'_, H> {
     #[inline(never)]
-    pub(super) fn share(self, at: Address, length: u32, is_plain: bool) -> Option<()> {
-        let (is_under_way, bytes) = (self.means.fetches.contains_key(&at), length as usize);
-        let fits = bytes < LARGE || self.means.parcels.bytes + bytes <= self.means.window;
-        (is_under_way || fits).then_some(())?;
-        let lookups = self.batch.lookups.as_mut()?;
-        lookups.reserve_record(self.key.part(), length, is_plain).then_some(())?;
-        if !is_under_way {
-            self.means.fetch(self.host, at, length, self.key.toss())?;
-        }
-        self.means.fetches.entry(at).or_default().push(self.key);
+    pub(super) fn share(mut self, at: Address, length: u32, is_plain: bool) -> Option<()> {
+        let (lookups, key) = (self.batch.lookups.as_mut()?, self.key);
+        lookups.reserve_record(key.part(), length, is_plain).then_some(())?;
+        self.begin_shared(at, length)?.push(key);
         self.batch.reads += 1;
         Some(())
+    }
+
+    /// Has the record read, unless that is under way or there is no room. Gives the keys that wait for it.
+    pub(super) fn begin_shared(&mut self, at: Address, length: u32) -> Option<&mut Vec<Key>> {
+        if !self.means.fetches.contains_key(&at) {
+            let bytes = length as usize;
+            (bytes < LARGE || self.means.parcels.bytes + bytes <= self.means.window)
+                .then_some(())?;
+            self.means.fetch(self.host, at, length, self.key.toss())?;
+        }
+        Some(self.means.fetches.entry(at).or_default())
     }
 }

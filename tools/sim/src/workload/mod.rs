@@ -1,6 +1,7 @@
 //! The clients: which keys they use, and what they ask and when.
 
 mod campaigns;
+mod large_hashes;
 mod writes;
 
 use std::time::Duration;
@@ -19,6 +20,8 @@ use crate::world::{Event, World};
 /// The checker's work grows fast with the writes that are in doubt on one key at one time.
 const MOST_OPEN_WRITES: u32 = 5;
 const MOST_DOUBTFUL_WRITES: u32 = 8;
+/// The large hashes are among so many first keys.
+pub const LARGE_HASHES: usize = 24;
 const WIDE_BATCH: u64 = 60;
 const FLOOD_GAP: Nanos = 40 * MICRO;
 const BURST_GAP: Nanos = 150 * MICRO;
@@ -62,6 +65,7 @@ enum Use {
     Counter,
     /// Mostly a hash, which atomic lists change too.
     Profile,
+    LargeHash,
 }
 
 struct Key {
@@ -228,6 +232,9 @@ impl World {
             self.workload.places.insert(name.clone(), place);
             let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
                 _ if place < load.budgets || load.caps => Use::Counter,
+                _ if load.large_hash_bytes > 0 && place < LARGE_HASHES && place % 4 < 3 => {
+                    Use::LargeHash
+                }
                 true => self.dice.pick(&[Use::Counter, Use::Counter, Use::Profile]),
                 false if load.campaigns && !load.overfull && place % 2 == 0 => Use::Profile,
                 false => Use::Text,

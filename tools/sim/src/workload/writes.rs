@@ -19,7 +19,7 @@ impl Workload {
         let most = match self.keys[place].holds {
             Use::Counter if place < self.load.budgets => return b"1000000000".to_vec(),
             Use::Counter => return (self.written * 1000).to_string().into_bytes(),
-            Use::Profile => PROFILE_BYTES,
+            Use::Profile | Use::LargeHash => PROFILE_BYTES,
             Use::Text => self.load.most_value_bytes,
         };
         let length = if self.load.overfull { most } else { dice.spread(4, most) };
@@ -28,7 +28,7 @@ impl Workload {
         value
     }
 
-    fn expiry(&self, place: usize, now: Nanos, dice: &mut Dice) -> Expiry {
+    pub(super) fn expiry(&self, place: usize, now: Nanos, dice: &mut Dice) -> Expiry {
         if let Some(at) = self.load.expire_at.filter(|_| self.keys[place].expiring) {
             return Expiry::At(UnixMillis(FIRST_WALL + at / MILLI));
         }
@@ -41,6 +41,10 @@ impl Workload {
     }
 
     pub fn first_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Job {
+        if self.keys[place].holds == Use::LargeHash {
+            let fill = self.fill_hash(dice);
+            return self.write(place, fill);
+        }
         if !self.load.caps {
             return self.plain_put(place, dice);
         }
@@ -53,6 +57,9 @@ impl Workload {
     pub(super) fn random_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Write {
         if place < self.load.budgets {
             return Write::SpendOnce { amount: 1, id: self.next_id(place) };
+        }
+        if self.keys[place].holds == Use::LargeHash {
+            return self.large_hash_write(place, now, dice);
         }
         let (key, expiry) = (&self.keys[place], self.expiry(place, now, dice));
         let return_old = dice.percent(40);

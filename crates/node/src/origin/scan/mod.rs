@@ -42,7 +42,11 @@ impl Depth {
     const START: u32 = 512;
 
     fn bytes_of(self, slot: Slot) -> u32 {
-        if self == Self::Keys && slot.size() > Self::LONG { Self::START } else { slot.size() }
+        match self {
+            Self::Keys if slot.is_patched() => slot.own().size(),
+            Self::Keys if slot.size() > Self::LONG => Self::START,
+            _ => slot.size(),
+        }
     }
 }
 
@@ -215,10 +219,10 @@ impl Origin {
         let request = request_of(job, 0);
         let reads = walk.haul.slots.iter().try_for_each(|&(slot, version)| {
             let (at, length) = ctx.map.known_record(slot, version).ok_or(Unreadable::ForNow)?;
-            let bytes = depth.bytes_of(slot).min(length);
-            let reader = if bytes < length { Reader::ScanStart } else { Reader::Scan };
+            let bytes = depth.bytes_of(slot);
+            let reader = if bytes < slot.size() { Reader::ScanStart } else { Reader::Scan };
             let purpose = Purpose::Segment(at, reader(request, *attempt));
-            ctx.pool.read_segment(&ctx.map, at, bytes, purpose)
+            ctx.pool.read_segment(&ctx.map, at, bytes.min(length), purpose)
         });
         match reads {
             Ok(()) => self.finish_page(ctx, request),

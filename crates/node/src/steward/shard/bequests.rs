@@ -55,7 +55,7 @@ impl Kept {
         let slots = positions.zip(buckets.flat_map(|bucket| self.index.slots(bucket)));
         Vec::from_iter(slots.map(|(position, slot)| {
             let is_freed = !(slot.is_empty() || slot.is_lost())
-                && ctx.map.known_record(slot, self.version).is_none();
+                && slot.parts().any(|part| ctx.map.known_record(part, self.version).is_none());
             match is_freed || slot.is_lost() && !slot.is_awaited() {
                 true => {
                     self.index.geometry().lost_at(position).with_version(version_of_lost(ctx, id))

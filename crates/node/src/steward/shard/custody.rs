@@ -147,10 +147,11 @@ impl ShardState {
     /// Whether a supplied slot's segment is freed or may be at any moment. A recovery may have pointed the tables at
     /// a copy of its record, so that a pass which went by those has found nothing there.
     fn comes_too_late(&self, ctx: &Context, victims: &Victims, slot: Slot) -> bool {
-        let segment = slot.segment();
         !(slot.is_empty() || slot.is_lost())
-            && (ctx.map.segment(segment).is_none()
-                || self.cleaning.has_let_go(ctx, victims, segment))
+            && slot.parts().map(Slot::segment).any(|segment| {
+                ctx.map.segment(segment).is_none()
+                    || self.cleaning.has_let_go(ctx, victims, segment)
+            })
     }
 
     /// Takes in a giver's answer to a claim.

@@ -51,8 +51,11 @@ impl Latest {
         };
     }
 
-    fn outdoes(&self, Update { epoch, position, slot, .. }: Update) -> bool {
+    /// A later patch may rest on the update's record, if its base is in that `segment`.
+    fn outdoes(&self, segment: SegmentId, Update { epoch, position, slot, .. }: Update) -> bool {
         let committed = self.0.get(&(slot.tag(), position)).and_then(|seen| seen.committed);
+        let committed =
+            committed.filter(|(_, it)| !it.is_patched() || it.base().segment() != segment);
         committed.is_some_and(|later| later.0 >= epoch && later.1.is_after(slot))
     }
 }
@@ -178,7 +181,7 @@ impl Unclaimed {
                 Found::Damaged | Found::Unsure => self.unreadable.push(segment),
                 Found::End | Found::Lost | Found::Freed => {}
             }
-            self.updates.retain(|&(_, update)| !latest.outdoes(update));
+            self.updates.retain(|&(segment, update)| !latest.outdoes(segment, update));
             self.unread.pop();
             self.reader = None;
         }
@@ -204,6 +207,9 @@ mod tests {
         }
         let others =
             [update(2, 5, 7), update(1, 5, 7), update(2, 5, 8), update(2, 6, 1), update(3, 5, 1)];
-        assert_eq!(others.map(|it| latest.outdoes(it)), [true, true, false, false, false]);
+        assert_eq!(
+            others.map(|it| latest.outdoes(SegmentId(0), it)),
+            [true, true, false, false, false]
+        );
     }
 }

@@ -40,17 +40,19 @@ impl Census {
 
     #[inline]
     fn add(&mut self, ctx: &Context, inventory: &mut Inventory, shard: ShardId, slot: Slot) {
-        if let Some(bytes) = room(ctx, slot) {
-            inventory.add(Item::new(shard, slot), bytes);
+        for (part, bytes) in footprints(ctx, slot) {
+            inventory.add(Item::new(shard, part), bytes);
             self.live += u64::from(bytes);
         }
     }
 }
 
+/// The slot's records, with the room that each takes.
 #[inline]
-fn room(ctx: &Context, slot: Slot) -> Option<u32> {
-    (!slot.is_empty() && !slot.is_lost())
-        .then(|| footprint(slot.size(), ctx.map.settings.segment_bytes))
+pub fn footprints(ctx: &Context, slot: Slot) -> impl Iterator<Item = (Slot, u32)> + use<> {
+    let (parts, segment_bytes) = (slot.parts(), ctx.map.settings.segment_bytes);
+    let parts = parts.filter(|part| !part.is_empty() && !part.is_lost());
+    parts.map(move |part| (part, footprint(part.size(), segment_bytes)))
 }
 
 impl ShardState {
@@ -93,8 +95,8 @@ impl ShardState {
         if upheld(Rule::CountPublished) {
             self.census.add(ctx, inventory, self.id, new);
         }
-        if let Some(bytes) = room(ctx, old) {
-            inventory.remove(Item::new(self.id, old), bytes);
+        for (part, bytes) in footprints(ctx, old) {
+            inventory.remove(Item::new(self.id, part), bytes);
             self.census.live = self.census.live.saturating_sub(bytes.into());
         }
     }

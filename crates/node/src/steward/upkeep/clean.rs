@@ -468,8 +468,10 @@ impl Cleaner {
         shard.index.used_slots(page).for_each(|slot| {
             let unclaimed = &mut shard.cleaning.progress.unclaimed;
             unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
-            if !slot.is_lost() && self.victims.is_taken(slot.segment()) {
-                self.moves.add(Item::new(shard.id, slot));
+            for part in
+                slot.parts().filter(|it| !it.is_lost() && self.victims.is_taken(it.segment()))
+            {
+                self.moves.add(Item::new(shard.id, part));
             }
         });
     }

@@ -2,7 +2,7 @@
 //!
 //! Neighbouring records are read together, and each is logged again if its slot still points at it. From
 //! then on it is a change like any other, so a write of its key comes after it, in a recovery too.
-//! Whatever is unusual is left to the record's key queue: damage, ids, expiry, or an index that is not in memory.
+//! Whatever is unusual is left to the record's key queue: damage, ids, expiry, a patch's base, or an index that is not in memory.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -209,7 +209,8 @@ fn judge(
     item: Item,
     record: Option<Record<'_>>,
 ) -> Verdict {
-    let is_same = |slot| Item::new(shard.id, slot) == item || !upheld(Rule::MoveIfUnchanged);
+    let is_item = |part| Item::new(shard.id, part) == item || !upheld(Rule::MoveIfUnchanged);
+    let is_same = |slot: Slot| slot.parts().any(is_item);
     let Some(found) = shard.index.find_sure(item.of.tag(), is_same) else {
         return Verdict::Unusual;
     };
@@ -217,7 +218,7 @@ fn judge(
         return Verdict::Dead;
     };
     let is_plain = |it: Record<'_>| {
-        it.role == Role::Value
+        it.role == if slot.is_patched() { Role::Patch } else { Role::Value }
             && it.ids.is_empty()
             && it.loss.is_none()
             && !it.has_expired(ctx.wall)

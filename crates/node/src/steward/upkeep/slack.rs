@@ -30,6 +30,8 @@ impl Slack {
         let room = |size| footprint(size, ctx.map.settings.segment_bytes);
         // Even an empty slot takes an entry in the log, so its segment must not look dead.
         let left = Slot::in_batch(slot.tag(), 0, length.unwrap_or(0) as u32, false);
+        // Only a base that moves is written anew.
+        let slot = slot.base();
         let bytes = room(slot.size()).saturating_sub(room(left.size()));
         let of_node = ctx.config.memory_budget / PART_OF_MEMORY / NOTE_BYTES;
         let most = of_node * ctx.map.members.len() as u64 / ctx.map.shards.len() as u64;

@@ -33,7 +33,7 @@ impl End {
     #[inline]
     pub fn of(record: Record<'_>) -> Option<Self> {
         record.first_expiry().map(|at| match record.role {
-            Role::Value => Self::Key(at),
+            Role::Value | Role::Patch => Self::Key(at),
             Role::Tombstone | Role::Chunk => Self::Ids(Until::from_expiry(at)),
         })
     }

@@ -14,9 +14,9 @@ use crate::context::Context;
 use crate::context::asker::Asker;
 use crate::steward::log::Log;
 use crate::steward::log::changes::{Change, Logged, Progress, Reply};
-use crate::steward::log::inventory::footprint;
 use crate::steward::log::streams::{OpenBatch, Stream};
 use crate::steward::shard::ShardState;
+use crate::steward::upkeep::census::footprints;
 use crate::steward::upkeep::timers::{End, Timers};
 
 /// In place of the replies and dates of a change that no caller waits for.
@@ -52,7 +52,7 @@ impl Logger<'_> {
             Some(it) => (builder.record(tag, it, &ctx.checksums), record),
             None => (Slot::UNUSED, None),
         };
-        claim_next(builder.buffer(), new.size() as usize);
+        claim_next(builder.buffer(), new.own().size() as usize);
         let new = new.with_version(lead + batch.0);
         let update = Update { shard: shard.id, epoch: shard.epoch, position, slot: new };
         builder.entry(&Entry::Update(update));
@@ -71,14 +71,12 @@ impl Logger<'_> {
         shard.note_logged((tag, dates.stamp), (position, old), batch);
 
         ctx.counters.records += 1;
+        ctx.counters.patches += u64::from(new.is_patched() && stream != Stream::Moved);
         if new.is_buried() {
             ctx.counters.burials += 1;
             shard.slack.note(ctx, new, record.map(|it| it.length()));
         }
-        let room = |slot: Slot| match slot.is_empty() {
-            true => 0,
-            false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
-        };
+        let room = |slot| footprints(ctx, slot).map(|(_, bytes)| i64::from(bytes)).sum::<i64>();
         ctx.grown += room(new) - room(old);
         let end = record.and_then(End::of);
         if let Some(at) = end {
@@ -88,7 +86,7 @@ impl Logger<'_> {
             return batch;
         }
         // What expiry leaves of a hash must not raise expiry's own pace.
-        if answered == 0 && record.is_some_and(|it| it.role == Role::Value) {
+        if answered == 0 && record.is_some_and(|it| matches!(it.role, Role::Value | Role::Patch)) {
             timers.rewritten += u64::from(new.size());
         } else if end.is_some() {
             timers.written.0 += 1;

@@ -160,6 +160,8 @@ impl WriteStep<'_> {
         };
         let noted = state.noted(self.ctx, &key);
         let record = state.record(&key);
+        let patch = self.patch(old, own_record, record);
+        let record = record.map(|it| Record { patch: &patch, ..it });
         let hot = replies.len() > 1
             || self.shard.cache.get(self.id.of.tag()).is_some()
             || self.sketch.sees(self.id.of);
@@ -181,17 +183,16 @@ impl WriteStep<'_> {
         let buries = !may_leave_record && self.buries(own_record, &state);
         let change = if buries { Change::Burial } else { Change::Value(cached.map(Into::into)) };
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
-        self.log(position, old, record, change, (replies, dates));
+        self.log(position, old, record.map(Record::stored), change, (replies, dates));
         Ok(())
     }
 
     /// When a key that has no record may have lost ids with one, if those can still be repeated. Nothing
     /// tells them from new ids, so the key takes neither, and its next record says so.
     fn lost_ids<'r>(&self, known: impl Iterator<Item = Known<'r>>) -> Option<Uptime> {
-        let (map, ageing) = (&self.ctx.map, self.ctx.map.ageing);
-        let is_gone = |slot: Slot| {
-            !slot.is_lost() && map.segment(slot.segment()).is_some_and(|it| it.replicas.is_empty())
-        };
+        let ageing = self.ctx.map.ageing;
+        let is_gone =
+            |slot: Slot| !slot.is_lost() && self.segments_of(slot).any(|it| it.replicas.is_empty());
         let unaccepted = known.filter(|(.., record)| record.is_none()).map(|(_, slot, _)| {
             if is_gone(slot) { ageing.last_loss.unwrap_or_default() } else { ageing.uptime }
         });

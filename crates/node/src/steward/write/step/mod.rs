@@ -1,6 +1,7 @@
 //! One step of one key queue: find the key's record, apply the queued writes, and log the result.
 
 mod combine;
+mod patch;
 mod room;
 mod unlogged;
 mod upkeep;

@@ -8,6 +8,7 @@
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::write::Write;
+use hotshard_map::Segment;
 
 use super::{WriteStep, longest_entry};
 use crate::steward::write::apply::{State, Terms};
@@ -46,7 +47,7 @@ impl WriteStep<'_> {
         // The rest of the open segment is the cleaner's, in case the pool has no other.
         let bytes = length.unwrap_or(0) + longest_entry(&self.ctx.map.settings);
         self.ctx.map.globals.space.has_room()
-            || self.is_in_victim(old)
+            || self.is_in_victim(old.base())
             || length.is_none_or(|it| self.has_claim(old, it, cause)) && self.log.admits(bytes)
     }
 
@@ -60,7 +61,7 @@ impl WriteStep<'_> {
             // A record that frees next to nothing would use up the reserve, and leave garbage too thin to clean.
             Cause::Upkeep => globals.space.has_room() || 2 * length <= old.size() as usize,
         };
-        is_allowed || self.is_in_victim(old)
+        is_allowed || self.is_in_victim(old.base())
     }
 
     /// Whether this record has all that its key's tombstone needs, once the value in `state` has gone.
@@ -73,6 +74,10 @@ impl WriteStep<'_> {
 
     pub(super) fn is_in_victim(&self, slot: Slot) -> bool {
         !(slot.is_lost() || slot.is_empty())
-            && self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
+            && self.segments_of(slot).any(|row| row.state.is_victim())
+    }
+
+    pub(super) fn segments_of(&self, slot: Slot) -> impl Iterator<Item = &Segment> {
+        slot.parts().filter_map(|part| self.ctx.map.segment(part.segment()))
     }
 }

@@ -99,8 +99,9 @@ impl WriteStep<'_> {
                 continue;
             }
             let Some(record) = record else {
-                let row = self.ctx.map.segment(slot.segment());
-                if slot.is_lost() || row.is_some_and(|row| row.state == SegmentState::Forfeit) {
+                if slot.is_lost()
+                    || self.segments_of(slot).any(|row| row.state == SegmentState::Forfeit)
+                {
                     self.ctx.counters.forfeits += 1;
                     self.log(position, slot, None, Change::Value(None), unasked());
                     return Ok(());
@@ -113,7 +114,8 @@ impl WriteStep<'_> {
             state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
             let length = state.record(record.key).map(|left| left.length());
-            let may_change = self.may_change(slot, length, Cause::Upkeep);
+            let moves_patch = self.moves_patch_alone(slot);
+            let may_change = moves_patch || self.may_change(slot, length, Cause::Upkeep);
             // A burial gives nothing back, so no expiry has the last of the reserve for it.
             let buries = !may_change
                 && state.is_tombstone()
@@ -138,6 +140,11 @@ impl WriteStep<'_> {
                 true => Change::Value(None),
                 false => Change::Relocation,
             };
+            let patch = match left.filter(|it| moves_patch && it.role == Role::Value) {
+                Some(left) => self.encode_patch(slot, record, left).unwrap_or_default(),
+                None => self.patch(slot, Some(record).filter(|_| expired), left),
+            };
+            let left = left.map(|it| Record { patch: &patch, ..it }.stored());
             noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
             self.log(position, slot, left, change, unasked());
             self.queue.upkeep_has_logged();
