@@ -19,3 +19,4 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [long-values](long-values.md) | 2027-01-08 | How `EXISTS` and its kin do without a long value, and what still grows with it. |
 | [what-an-update-costs](what-an-update-costs.md) | 2027-01-09 | Where an update's time goes among crowded bidders, and three small trials. |
 | [cheaper-fields](cheaper-fields.md) | 2027-01-08 | What could be gained on long hashes without a new format. |
+| [patches](patches.md) | 2027-01-10 | How a change to a long hash is logged without the rest of it. |
