@@ -11,7 +11,6 @@ mod feed;
 mod floors;
 mod frozen;
 mod ids;
-mod large_hashes;
 mod last_index;
 mod links;
 mod network;
