@@ -151,8 +151,10 @@ impl Credit {
             delay,
         };
         let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
-        let (target, part) = (target + 2 * lag, part(share, target, MEMORY));
-        grant.control.follow(sample, Aim { target, burst: BURST + part, share: part }, now);
+        let (target, even) = (target + 2 * lag, part(share, target, MEMORY));
+        // The mean share evens out a full link. And a write may take many round trips, but its queue shows after two.
+        let least = even.max(part(sample.in_flight, target, 2 * (round_trip + target)));
+        grant.control.follow(sample, Aim { target, burst: BURST + even, share: least }, now);
         grant.most = FIRST + 2 * grant.completed().max(share);
     }
 }

@@ -55,7 +55,7 @@ pub struct Aim {
     pub target: Duration,
     /// With no queue, it comes to this much more than its rate calls for.
     pub burst: usize,
-    /// It grows at least as if it had completed so many bytes in each `target`. That evens out the shares of a full link.
+    /// It grows at least as if it had completed so many bytes in each `target`.
     pub share: usize,
 }
 
@@ -150,10 +150,7 @@ impl Control {
             None => self.spread.note(round_trip + delay, began, most, now),
         }
         let room = target.saturating_sub(round_trip - self.base + delay);
-        // What is in flight may take many round trips to complete, but its queue shows after one.
-        let least = part(aim.share, passed.min(aim.target), aim.target);
-        let earned =
-            completed.max(least).max(part(in_flight, passed.min(target), self.base + target));
+        let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
         let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
         let needed = part(self.carried, (HEADROOM * (self.base + target)).min(MEMORY), MEMORY);
         let most = aim.burst + if room.is_zero() { needed } else { needed.max(2 * in_flight) };
