@@ -135,11 +135,10 @@ impl Watch {
         if servers.iter().any(|(_, it)| *it == server) {
             let newest = known.read.entry(server).or_insert(asked);
             *newest = asked.max(*newest);
-            let mut times: Vec<Moment> = known.read.values().copied().collect();
-            times.sort_unstable_by(|a, b| b.cmp(a));
-            let by_half = times.get(servers.len().div_ceil(2) - 1).copied();
-            if by_half > known.visited {
-                known.visited = by_half;
+            let newer = known.read.values().copied().filter(|at| Some(*at) > known.visited);
+            let mut newer = Vec::from_iter(newer);
+            if let Some(spare) = newer.len().checked_sub(servers.len().div_ceil(2)) {
+                known.visited = Some(*newer.select_nth_unstable(spare).1);
                 known.anchors = servers.iter().map(|(_, it)| *it).collect();
             }
             known.touched = known.touched.max(known.anchors.contains(&server).then_some(asked));
@@ -305,7 +304,7 @@ pub async fn keep_watch(shared: &Shared) -> io::Error {
 /// where the pool is does not wait for that.
 async fn finish_early(shared: &Shared) -> io::Error {
     loop {
-        let Lineup { takeover, pool, .. } = shared.log.notes().lineup;
+        let Lineup { takeover, pool, .. } = shared.log.notes().lineup.clone();
         if takeover.is_pending()
             && pool.listed > 0
             && let Err(error) = takeover::try_to_finish(shared, takeover).await

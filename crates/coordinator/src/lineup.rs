@@ -87,13 +87,13 @@ impl Pool {
 
 /// Stores the pool of this coordinator's own map, if that is news.
 pub fn follow_pool(shared: &Shared, state: &State, mut pool: Pool) {
-    let Lineup { pool: own, takeover, .. } = shared.log.notes().lineup;
+    let Lineup { pool: own, takeover, .. } = &shared.log.notes().lineup;
     let is_alone = !takeover.is_pending() && !shared.era.is_taking_over();
     let is_excused = |outage: &(u64, MapVersion)| {
         own.excused.contains(outage) || is_alone && !pool.has(outage.0)
     };
     pool.excused = state.outages().filter(is_excused).collect();
-    if pool.version >= own.version && pool != (Pool { version: pool.version, ..own }) {
+    if pool.version >= own.version && pool != (Pool { version: pool.version, ..own.clone() }) {
         shared.log.note_soon(|notes| notes.lineup.pool = pool.clone());
     }
 }
@@ -109,7 +109,7 @@ pub struct Move {
 
 /// Dials each coordinator where it went, unless the list has been given a new address for it since.
 pub fn follow_moves(shared: &Shared) {
-    let moves = shared.log.notes().lineup.moves;
+    let moves = &shared.log.notes().lineup.moves;
     for peer in shared.roster.others() {
         if let Some(newest) = moves.get(&peer.id).filter(|it| it.left.contains(&peer.address)) {
             shared.roster.set_address(peer.id, newest.to.clone());
@@ -176,9 +176,9 @@ pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
 
 /// Whether Raft and the leases may go by the word of the run that counts as coordinator `id`.
 pub fn may_deal(shared: &Shared, id: u64) -> Result<(), &'static str> {
-    let Lineup { claims, takeover, .. } = shared.log.notes().lineup;
+    let Lineup { claims, takeover, .. } = &shared.log.notes().lineup;
     shared.roster.with_account(id, |account| {
-        if seat::is_ousted(&claims, id, account) {
+        if seat::is_ousted(claims, id, account) {
             Err("another process may have claimed that coordinator's id")
         } else if !takeover.is_open_to(account.map(|it| it.lineup.takeover).unwrap_or_default()) {
             Err("the two logs may have forked in a takeover that the pool has not confirmed")
@@ -190,7 +190,7 @@ pub fn may_deal(shared: &Shared, id: u64) -> Result<(), &'static str> {
 
 /// The coordinators that answer at another socket than the one where they last served.
 pub fn displaced(shared: &Shared) -> Vec<u64> {
-    let sockets = shared.log.notes().lineup.sockets;
+    let sockets = &shared.log.notes().lineup.sockets;
     let has_moved = |peer: &&Peer| {
         sockets.get(&peer.id).zip(peer.socket).is_some_and(|(before, now)| *before != now)
     };

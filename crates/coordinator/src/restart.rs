@@ -169,7 +169,7 @@ fn accounted_for(shared: &Shared) -> Position {
 /// Waits for as long as a server shows that the coordinators once had more than is left.
 pub async fn reach_the_stamps(shared: &Shared) -> Round {
     loop {
-        let pool = shared.log.notes().lineup.pool;
+        let pool = shared.log.notes().lineup.pool.clone();
         let round = stamps::visit_all(shared, &pool, Raise::default()).await;
         if round.stamp.last > accounted_for(shared) {
             // Those that run may have gone on since they last answered.
@@ -187,7 +187,7 @@ pub async fn reach_the_stamps(shared: &Shared) -> Round {
 /// `rivals` that are a majority does without only on the word of the operator or of a majority that runs.
 async fn take_seat(shared: &Shared, rivals: bool) -> io::Result<()> {
     while !seat::is_heir(shared) {
-        let Lineup { pool, takeover, .. } = shared.log.notes().lineup;
+        let Lineup { pool, takeover, .. } = shared.log.notes().lineup.clone();
         let must_fence = pool.listed > 0 && !seat::one_remains(shared);
         if pool.listed == 0 || takeover.is_pending() || !has_majority(shared) {
             if !must_fence {
@@ -262,7 +262,7 @@ async fn ask_the_pool(shared: &Shared, left: Option<Stamp>) -> io::Result<()> {
 }
 
 async fn pool_shows_no_more(shared: &Shared, left: Option<Stamp>) -> bool {
-    let mut lineups = vec![shared.log.notes().lineup];
+    let mut lineups = vec![shared.log.notes().lineup.clone()];
     lineups.extend(witnesses(shared).into_iter().map(|it| it.lineup));
     let pool = lineups.iter().map(|it| &it.pool).max_by_key(|it| (it.version, it.listed));
     let round = stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
@@ -381,7 +381,7 @@ fn missing_answers(shared: &Shared) -> Vec<String> {
 /// included. An empty folder is admitted by any cluster, and takes the one that most answers name.
 pub fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
     let (own, others) = (peer::own_account(shared), shared.roster.others());
-    let mut all: Vec<_> = others.into_iter().filter_map(|it| Some((it.id, it.account?))).collect();
+    let mut all: Vec<_> = others.into_iter().filter_map(|it| Some((it.id, Account::clone(&*it.account?)))).collect();
     let named = || all.iter().map(|(_, account)| account.cluster).filter(|cluster| *cluster != 0);
     let cluster = match own.cluster {
         0 => named().max_by_key(|one| named().filter(|it| it == one).count()).unwrap_or(0),

@@ -79,7 +79,7 @@ impl Claim {
 pub type Claims = BTreeMap<u64, Claim>;
 
 pub fn is_heir(shared: &Shared) -> bool {
-    let claims = shared.log.notes().lineup.claims;
+    let claims = &shared.log.notes().lineup.claims;
     claims.get(&shared.roster.id).is_some_and(|it| it.is_inherited_by(shared.seat))
 }
 
@@ -95,9 +95,9 @@ pub fn one_remains(shared: &Shared) -> bool {
 
 /// Whether half of the servers have an era that no folder from before any of the claims has.
 pub fn claims_are_marked(shared: &Shared) -> bool {
-    let Lineup { claims, pool, era, .. } = shared.log.notes().lineup;
+    let Lineup { claims, pool, era, .. } = &shared.log.notes().lineup;
     claims.values().all(|it| it.has_era)
-        && shared.stamps.pool_covers(&pool, Stamp { era, ..Stamp::default() })
+        && shared.stamps.pool_covers(pool, Stamp { era: *era, ..Stamp::default() })
 }
 
 /// From now on, a later claim to this id ends this run.
@@ -108,7 +108,7 @@ pub fn take(shared: &Shared) {
 /// Whether the account shows that another run has claimed this one's id.
 pub fn is_lost(shared: &Shared, account: &Account) -> bool {
     let notes = shared.log.notes();
-    let (id, known) = (&shared.roster.id, notes.lineup.claims);
+    let (id, known) = (&shared.roster.id, &notes.lineup.claims);
     shared.is_seated.load(Relaxed)
         && account.cluster == notes.cluster
         && shared.roster.is_counted_by(account)
@@ -169,7 +169,7 @@ pub async fn claim(shared: &Shared) -> io::Result<()> {
 
 /// Begins an era for the claims that were made without the pool, if that answers now and shows no others.
 pub async fn fence_late(shared: &Shared) -> io::Result<()> {
-    let Lineup { claims, pool, .. } = shared.log.notes().lineup;
+    let Lineup { claims, pool, .. } = shared.log.notes().lineup.clone();
     if claims.values().all(|it| it.has_era) {
         return Ok(());
     }
@@ -203,7 +203,7 @@ pub async fn fence(
     let (to, bound) = (Stamp { era: claim.era, ..Stamp::default() }, bound());
     // An era that this run has not heard of comes with claims that its own would not pass on.
     let raise = Raise { to, unless_past: (known, bound), mend: None };
-    let lineup = || shared.log.notes().lineup;
+    let lineup = || shared.log.notes().lineup.clone();
     let round = stamps::visit_all(shared, &lineup().pool, raise).await;
     let is_own = [round.least_era, Some(round.stamp.era)] == [Some(claim.era); 2];
     let is_marked = round.is_decisive && is_own && round.stamp.last <= bound;

@@ -122,7 +122,7 @@ impl Leader {
                     if is_awaited(&each, view.map) {
                         self.batcher.push_awaited(Step::Proposal(from, each));
                     } else {
-                        let gap = patience(&each, view);
+                        let gap = patience(&each, view).max(entry_cost(view.map));
                         self.batcher.push_routine(Step::Proposal(from, each), gap);
                     }
                 }
@@ -290,6 +290,12 @@ fn patience(proposal: &Proposal, view: View) -> Duration {
         Proposal::Cleaned { .. } => ROUTINE_GAP,
         _ => Duration::ZERO,
     }
+}
+
+/// About the time that an entry takes each coordinator, which stamps every server and may tell every member.
+/// Entries that are no closer than this leave it time for the rest, however large the cluster is.
+fn entry_cost(map: &Map) -> Duration {
+    Duration::from_micros(50) * (map.servers.len() + map.members.len()) as u32
 }
 
 /// Whether it is the next step of the only recovery under way.

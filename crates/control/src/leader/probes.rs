@@ -18,6 +18,8 @@ use crate::io::Notice;
 use crate::{Output, Probe, Probed, Readiness, Refusal};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// A probe is a new connection. So servers that answer, and that the nodes use, get one in this time between them.
+const STEADY_GAP: Duration = Duration::from_millis(5);
 /// A server that was removed may come back, and then needs to hear that it can stop.
 const PROBE_REMOVED_EVERY: Duration = Duration::from_secs(2);
 /// An operator's wish to add or remove a server stands for this long after each request.
@@ -67,6 +69,16 @@ impl Target {
             (_, Probed::Found { incarnation, .. }) => Some(incarnation),
             _ => None,
         }
+    }
+
+    /// The map's server at this address, if it answered last, and at the socket that the map has for it.
+    fn as_mapped(&self, address: &str, view: View) -> Option<ServerId> {
+        let (Some(id), Probed::Found { incarnation, resolved, .. }) = self.last? else {
+            return None;
+        };
+        let row = view.map.servers.get(&id)?;
+        let has_stayed = resolved.is_none_or(|socket| view.state.sockets.get(&id) == Some(&socket));
+        (row.incarnation == incarnation && row.address == address && has_stayed).then_some(id)
     }
 
     fn has_lasted(&self, view: View) -> bool {
@@ -161,14 +173,22 @@ impl Probes {
         self.removals.retain(|_, (_, until)| view.awake < *until);
         self.appeals.retain(|_, (_, until)| view.awake < *until);
         self.wanted.retain(|address, until| view.awake < *until && !roster.watches(address));
-        self.targets
-            .retain(|at, _| roster.addresses.contains_key(at) || self.wanted.contains_key(at));
-        for address in roster.addresses.keys().chain(self.wanted.keys()) {
-            if !self.targets.contains_key(address) {
-                self.targets.insert(address.clone(), Target::default());
-            }
+        let addresses = || roster.addresses.keys().chain(self.wanted.keys());
+        if !self.targets.keys().eq(addresses()) {
+            self.targets
+                .retain(|at, _| roster.addresses.contains_key(at) || self.wanted.contains_key(at));
+            addresses().for_each(|address| _ = self.targets.entry(address.clone()).or_default());
         }
+        let slack = (STEADY_GAP * self.targets.len() as u32).saturating_sub(PROBE_EVERY);
         for (address, target) in &mut self.targets {
+            let is_used = |id| view.map.servers[&id].up && view.group.uses(id) != Some(false);
+            if view.awake < target.next + slack
+                && target.asked >= called
+                && target.inquiry.is_none()
+                && target.as_mapped(address, view).is_some_and(is_used)
+            {
+                continue;
+            }
             let is_sought = roster.watches(address) || self.wanted.contains_key(address);
             let is_owed =
                 target.found().is_some() || view.awake >= target.next + PROBE_REMOVED_EVERY;
@@ -392,10 +412,14 @@ impl Probes {
                 revision: roster.revision,
             });
         }
-        for (address, target) in self.targets.iter().filter(|(it, _)| roster.watches(it)) {
+        let is_news = |(address, target): &(&String, &Target)| {
+            target.as_mapped(address, view).is_none() || view.state.sightings.contains_key(*address)
+        };
+        let news = Vec::from_iter(self.targets.iter().filter(is_news));
+        for (address, target) in news.iter().filter(|(it, _)| roster.watches(it)) {
             self.follow(address, target, view, steps);
         }
-        self.note_sightings(view, steps);
+        Self::note_sightings(&news, view, steps);
         for (address, target) in self.targets.iter().filter(|(it, _)| self.wanted.contains_key(*it))
         {
             if target.claimed && target.found().is_some() && self.objection(address, view).is_none()
@@ -408,9 +432,9 @@ impl Probes {
     }
 
     /// Keeps the log's list of unexpected processes true, so that the next leader need not time them anew.
-    fn note_sightings(&self, view: View, steps: &mut Vec<Step>) {
+    fn note_sightings(targets: &[(&String, &Target)], view: View, steps: &mut Vec<Step>) {
         let state = &view.state;
-        for (address, target) in self.targets.iter().filter(|(_, it)| it.last.is_some()) {
+        for &(address, target) in targets.iter().filter(|(_, it)| it.last.is_some()) {
             let own = state.server_at(address).map(|id| view.map.servers[&id].incarnation);
             let is_unexpected = |found: &u64| match own {
                 Some(own) => own != *found,

@@ -182,7 +182,7 @@ impl Desk {
                     self.ask_for_era(now.moment);
                 }
             }
-            let has_news = is_due || !event_batch.is_empty();
+            let has_news = is_due || event_batch.iter().any(|it| !matches!(it, Event::Gossip(_)));
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
                 let pool = Pool::of(self.control.state(), &self.shared.monitor.status());

@@ -16,10 +16,10 @@ use tokio::time::{Instant, sleep};
 use crate::connection::{Connection, within};
 use crate::peer::Account;
 
-const ROUND: Duration = Duration::from_millis(500);
+/// A round takes at least this long. Its dials are this far apart, so that they cost the same in any pool.
+const LEAST_ROUND: Duration = Duration::from_millis(500);
+const DIAL_GAP: Duration = Duration::from_millis(10);
 const DIAL_LIMIT: Duration = Duration::from_secs(1);
-/// Coordinators see a server go or come up to two rounds apart, and the second may wait for a dial.
-const LASTING: Duration = Duration::from_secs(2);
 
 /// An address is dialled for this long after an operator last asked to add it.
 const ASKED_FOR: Duration = Duration::from_secs(1);
@@ -86,7 +86,9 @@ impl Reach {
         let by_others = others.clone().flat_map(|it| &it.reaches_servers);
         let missed = by_others.filter(|server| !known.answers.contains_key(server));
         known.missed = missed.map(|it| (*it, *known.missed.get(it).unwrap_or(&now))).collect();
-        let lasting = || known.missed.iter().filter(|(_, since)| now - **since >= LASTING);
+        // Coordinators see a server go or come up to two rounds apart, and the second may wait for a dial.
+        let lag = 2 * LEAST_ROUND.max(DIAL_GAP * known.addresses.len() as u32) + DIAL_LIMIT;
+        let lasting = || known.missed.iter().filter(|(_, since)| now - **since >= lag);
         let waits = |server: &u64| {
             !known.in_map.contains(server) || others.clone().any(|it| it.leaving.contains(server))
         };
@@ -101,8 +103,11 @@ impl Reach {
                 known.asked.retain(|_, at| at.elapsed() < ASKED_FOR);
                 known.addresses.iter().chain(known.asked.keys()).cloned().collect()
             };
-            let dials = join_all(addresses.iter().map(|at| within(DIAL_LIMIT, dial(at, secret))));
-            let (answers, ()) = tokio::join!(dials, sleep(ROUND));
+            let dials = addresses.iter().zip(0..).map(|(at, nth)| async move {
+                sleep(DIAL_GAP * nth).await;
+                within(DIAL_LIMIT, dial(at, secret)).await
+            });
+            let (answers, ()) = tokio::join!(join_all(dials), sleep(LEAST_ROUND));
             self.0.lock().answers = answers.into_iter().flatten().collect();
         }
     }

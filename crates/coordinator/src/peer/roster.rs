@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_control::Gossip;
@@ -30,7 +31,7 @@ pub struct Peer {
     /// Where `run` answered.
     pub socket: Option<SocketAddr>,
     /// The last thing that `run` said.
-    pub account: Option<Account>,
+    pub account: Option<Arc<Account>>,
     /// Why the last roll call failed, if it did.
     pub trouble: Option<String>,
     /// From then on at the latest, `run` has taken this coordinator for the run that it is.
@@ -50,7 +51,7 @@ pub struct Peer {
 impl Peer {
     /// What it says now, if it answers.
     pub fn present(&self) -> Option<&Account> {
-        self.account.as_ref().filter(|_| self.trouble.is_none())
+        self.account.as_deref().filter(|_| self.trouble.is_none())
     }
 
     /// Whether its seat has since then passed only from one run that was heard here to the next.
@@ -114,7 +115,7 @@ impl Roster {
 
     /// Looks at the last thing that the run of coordinator `id` has said.
     pub fn with_account<T>(&self, id: u64, look: impl FnOnce(Option<&Account>) -> T) -> T {
-        look(self.peers.borrow()[id as usize].account.as_ref())
+        look(self.peers.borrow()[id as usize].account.as_deref())
     }
 
     pub fn changes(&self) -> watch::Receiver<Vec<Peer>> {
@@ -192,7 +193,7 @@ impl Roster {
                     peer.assured = account.assured_for.and_then(before).map(Moment);
                 }
             }
-            (peer.account, peer.trouble) = (Some(account), None);
+            (peer.account, peer.trouble) = (Some(account.into()), None);
         });
     }
 

@@ -99,7 +99,7 @@ pub fn own_account(shared: &Shared) -> Account {
         is_blind: shared.era.is_blind(),
         assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
         anchors: era::anchors(shared),
-        lineup: notes.lineup,
+        lineup: notes.lineup.clone(),
     }
 }
 

@@ -14,6 +14,7 @@ mod stamp;
 mod visit;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -23,13 +24,14 @@ use hotshard_link::clock;
 use hotshard_map::StampWords;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::Phase;
 use crate::desk::Event;
 use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
+use crate::store::Notes;
 pub use host::HostStamp;
 pub use mark::{succeed, sweep};
 pub use stamp::{ANY_ENTRY, Position, Stamp, position};
@@ -70,6 +72,8 @@ struct Known {
 #[derive(Clone, Copy, Default)]
 struct Server {
     last_seen: StampWords,
+    /// What those words say, unless they are damaged.
+    shown: Stamp,
     /// What it has shown while its era was no later than this coordinator's.
     holds: Stamp,
     /// Another process answers at its very socket, so nobody will read it.
@@ -115,9 +119,7 @@ impl Stamps {
 
     /// The join of the last reading of each server.
     pub fn seen(&self) -> Stamp {
-        let known = self.known.borrow();
-        let sound = known.servers.values().filter_map(|it| Stamp::decode(it.last_seen));
-        sound.fold(Stamp::default(), Stamp::join)
+        self.known.borrow().servers.values().fold(Stamp::default(), |all, it| all.join(it.shown))
     }
 
     pub fn has_withheld(&self) -> bool {
@@ -137,14 +139,16 @@ impl Stamps {
     }
 
     pub fn pool_covers(&self, pool: &Pool, stamp: Stamp) -> bool {
-        let servers = pool.servers.iter().map(|(_, server)| self.server(*server));
+        let known = self.known.borrow();
+        let servers =
+            pool.servers.iter().map(|(_, it)| known.servers.get(it).copied().unwrap_or_default());
         servers.filter(|it| it.is_gone || it.holds.covers(stamp)).count() * 2 >= pool.servers.len()
     }
 }
 
 /// What should be in the pool. That is nothing while a takeover has yet to see what was there before.
 pub fn wanted(shared: &Shared) -> Stamp {
-    match shared.log.notes().lineup.takeover.is_pending() {
+    match shared.log.takeover().is_pending() {
         true => Stamp::default(),
         false => *shared.stamps.wanted.lock(),
     }
@@ -158,14 +162,15 @@ pub fn note(shared: &Shared, server: u64, words: StampWords, asked: Moment) {
     stamps.known.send_modify(|known| {
         let known = known.servers.entry(server).or_default();
         let current = stamp.filter(|stamp| stamp.era <= own_era).unwrap_or_default();
-        *known = Server { last_seen: words, holds: known.holds.join(current), is_gone: false };
+        let (shown, holds) = (stamp.unwrap_or_default(), known.holds.join(current));
+        *known = Server { last_seen: words, shown, holds, is_gone: false };
     });
 }
 
 /// The swaps that a node should make for this coordinator.
 pub fn swaps(shared: &Shared) -> Vec<(u64, StampWords, StampWords)> {
-    let (raise, pool) = (Raise::to(shared, wanted(shared)), shared.log.notes().lineup.pool);
-    let seen = pool.servers.iter().map(|(_, server)| (*server, shared.stamps.last_seen(*server)));
+    let (raise, notes) = (Raise::to(shared, wanted(shared)), shared.log.notes());
+    let seen = notes.lineup.pool.servers.iter().map(|(_, server)| (*server, shared.stamps.last_seen(*server)));
     seen.map(|(server, old)| (server, old, raise.apply(old))).filter(|it| it.1 != it.2).collect()
 }
 
@@ -212,7 +217,7 @@ fn has_witnesses(shared: &Shared, stamp: Stamp, asks_others: bool) -> bool {
     if shared.stamps.known.borrow().witnessed.covers(stamp) {
         return true;
     }
-    let lineup = shared.log.notes().lineup;
+    let lineup = &shared.log.notes().lineup;
     // One that does not count this run may have stored another log.
     let has_stored = |peer: &Peer| {
         peer.present().is_some_and(|it| shared.roster.is_counted_by(it) && it.stored.covers(stamp))
@@ -225,21 +230,28 @@ fn has_witnesses(shared: &Shared, stamp: Stamp, asks_others: bool) -> bool {
 }
 
 /// Brings each server up to what is wanted. It never returns.
+///
+/// Every entry of the log comes by here for every server, so the end of a visit looks only at its own.
 pub async fn keep_stamping(shared: &Shared) {
     let (mut visits, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
-    let mut kept = Pool::default();
+    let (mut notes, mut visited) = (Arc::<Notes>::default(), None);
+    let mut review = interval(RETRY);
+    review.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let (pool, wanted) = (shared.log.notes().lineup.pool, wanted(shared));
-        if pool != kept {
+        let before = std::mem::replace(&mut notes, shared.log.notes());
+        let (pool, wanted) = (&notes.lineup.pool, wanted(shared));
+        if !Arc::ptr_eq(&before, &notes) {
             shared.stamps.known.send_modify(|known| known.servers.retain(|it, _| pool.has(*it)));
-            kept = pool.clone();
+            visited = None;
         }
-        for (address, server) in pool.servers.clone() {
+        for nth in visited.map_or(0..pool.servers.len(), |nth| nth..nth + 1) {
+            let server = pool.servers[nth].1;
             let lacks = move || !shared.stamps.server(server).holds.covers(wanted);
             if lacks() && busy.insert(server) {
-                let pool = pool.clone();
+                let notes = notes.clone();
                 visits.push(async move {
-                    visit::visit(shared, &pool, &address, Raise::to(shared, wanted)).await;
+                    let (pool, raise) = (&notes.lineup.pool, Raise::to(shared, wanted));
+                    visit::visit(shared, pool, &pool.servers[nth].0, raise).await;
                     if lacks() {
                         sleep(RETRY).await;
                     }
@@ -247,12 +259,13 @@ pub async fn keep_stamping(shared: &Shared) {
                 });
             }
         }
-        tokio::select! {
+        visited = tokio::select! {
             Some(server) = visits.next() => {
                 busy.remove(&server);
+                pool.servers.iter().position(|(_, it)| *it == server)
             }
-            () = shared.stamps.wants_more.notified() => {}
-            () = sleep(RETRY) => {}
-        }
+            () = shared.stamps.wants_more.notified() => None,
+            _ = review.tick() => None,
+        };
     }
 }

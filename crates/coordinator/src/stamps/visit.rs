@@ -32,6 +32,12 @@ struct Link {
     used: Instant,
 }
 
+impl Link {
+    fn is_open(&self) -> bool {
+        self.used.elapsed() < IDLE
+    }
+}
+
 /// What a round of visits has found.
 pub struct Round {
     /// The join of the stamps, as they were left.
@@ -51,6 +57,7 @@ pub struct Round {
 }
 
 pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
+    shared.stamps.links.0.lock().retain(|_, link| link.is_open());
     let visits = pool.servers.iter().map(|(address, _)| visit(shared, pool, address, raise));
     let found: Vec<(u64, Stamp)> = join_all(visits).await.into_iter().flatten().collect();
     let servers = BTreeMap::from_iter(found.iter().copied().filter(|it| pool.has(it.0)));
@@ -79,8 +86,7 @@ pub async fn visit(
     raise: Raise,
 ) -> Option<(u64, Stamp)> {
     let links = &shared.stamps.links.0;
-    links.lock().retain(|_, link| link.used.elapsed() < IDLE);
-    let idle = links.lock().remove(address);
+    let idle = links.lock().remove(address).filter(Link::is_open);
     let visit = async {
         let mut link = match idle {
             Some(link) => link,

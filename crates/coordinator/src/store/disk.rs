@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use hotshard_control::State;
 use openraft::EntryPayload;
@@ -40,7 +41,7 @@ pub struct Contents {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
-    pub notes: Notes,
+    pub notes: Arc<Notes>,
 }
 
 impl Contents {
@@ -58,7 +59,7 @@ pub enum Change {
     Vote(Vote),
     /// The stored vote again, now that its candidate has won. It is worth no sync of its own.
     Won(Vote),
-    Notes(Box<Notes>),
+    Notes(Arc<Notes>),
     /// Gives the folder this release's format.
     Raise,
 }
@@ -167,13 +168,13 @@ fn check_owner(values: &Values, id: u64, voters: u8) -> io::Result<()> {
 }
 
 fn read(entries: &Entries, values: &Values) -> io::Result<Contents> {
+    let lineup = get(values, "lineup")?.unwrap_or_default();
     let mut contents = Contents {
         vote: get(values, "vote")?,
         purged: get(values, "purged")?,
-        notes: get(values, "notes")?.unwrap_or_default(),
+        notes: Notes { lineup, ..get(values, "notes")?.unwrap_or_default() }.into(),
         entries: BTreeMap::new(),
     };
-    contents.notes.lineup = get(values, "lineup")?.unwrap_or_default();
     for row in entries.iter().map_err(from_redb)? {
         let (index, entry) = row.map_err(from_redb)?;
         contents.entries.insert(index.value(), decode(entry.value())?);
@@ -194,7 +195,7 @@ fn apply(change: &Change, entries: &mut Entries, values: &mut Values) -> io::Res
         Change::Vote(vote) | Change::Won(vote) => put(values, "vote", vote),
         Change::Raise => put(values, "format", &Format::LATEST),
         Change::Notes(notes) => {
-            put(values, "notes", notes)?;
+            put(values, "notes", &**notes)?;
             put(values, "lineup", &notes.lineup)
         }
     }

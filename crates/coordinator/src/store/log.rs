@@ -150,7 +150,7 @@ impl Log {
         written.await.map_err(|_| stopped())?
     }
 
-    pub fn notes(&self) -> Notes {
+    pub fn notes(&self) -> Arc<Notes> {
         self.0.contents.lock().notes.clone()
     }
 
@@ -160,8 +160,8 @@ impl Log {
         let (done, written) = Types::oneshot();
         {
             let notes = &mut self.0.contents.lock().notes;
-            change(notes);
-            slot.send((Change::Notes(notes.clone().into()), IOFlushed::signal(done)));
+            change(Arc::make_mut(notes));
+            slot.send((Change::Notes(notes.clone()), IOFlushed::signal(done)));
         }
         written.await.map_err(|_| stopped())?
     }
@@ -170,8 +170,8 @@ impl Log {
     pub fn note_soon(&self, change: impl FnOnce(&mut Notes)) {
         if let Ok(slot) = self.0.jobs.try_reserve() {
             let notes = &mut self.0.contents.lock().notes;
-            change(notes);
-            slot.send((Change::Notes(notes.clone().into()), IOFlushed::noop()));
+            change(Arc::make_mut(notes));
+            slot.send((Change::Notes(notes.clone()), IOFlushed::noop()));
         }
     }
 

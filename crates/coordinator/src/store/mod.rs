@@ -13,6 +13,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::{fs, io};
 
+pub use disk::Notes;
 pub use log::Log;
 pub use machine::Machine;
 pub use snapshot::Image;
@@ -34,7 +35,7 @@ pub fn open(
     let (disk, mut contents) = disk::Disk::open(folder, id, voters)?;
     if contents.notes.lineup.log_is_void {
         snapshot::remove(folder)?;
-        contents = disk.clear(voters, contents.notes)?;
+        contents = disk.clear(voters, Notes::clone(&contents.notes))?;
     }
     let file = snapshot::SnapshotFile::open(folder)?;
     if file.newest().and_then(|snapshot| snapshot.meta.last_log_id) < contents.purged {

@@ -28,15 +28,16 @@ struct Place {
 
 #[derive(Default)]
 pub struct Poster {
+    /// In the order of the servers.
     places: Vec<Place>,
 }
 
 impl Poster {
     #[inline]
     fn place(&mut self, server: ServerId) -> &mut Place {
-        let at = self.places.iter().position(|it| it.server == server).unwrap_or_else(|| {
-            self.places.push(Place { server, ..Place::default() });
-            self.places.len() - 1
+        let at = self.places.binary_search_by_key(&server, |it| it.server).unwrap_or_else(|at| {
+            self.places.insert(at, Place { server, ..Place::default() });
+            at
         });
         &mut self.places[at]
     }
@@ -52,7 +53,10 @@ impl Poster {
         if ctx.seat.0 >= region::WATERMARK_SEATS {
             return;
         }
-        self.places.retain(|place| ctx.map.servers.contains_key(&place.server));
+        if !self.places.iter().map(|place| &place.server).eq(ctx.map.servers.keys()) {
+            self.places.retain(|place| ctx.map.servers.contains_key(&place.server));
+            ctx.map.servers.keys().for_each(|&server| _ = self.place(server));
+        }
         for nth in 0..self.places.len() {
             let Place { server, posted, swapped, .. } = self.places[nth];
             let board = (posted < swapped).then(|| Watermarks::board(&ctx.map, server));
@@ -63,9 +67,8 @@ impl Poster {
         }
         let bytes = Watermarks::post(&ctx.map, ctx.me, ctx.watermark);
         let write = [Verb::Write { offset: region::watermark(ctx.seat.0), bytes: &bytes }];
-        for &server in ctx.map.servers.keys() {
-            let place = self.place(server);
-            let is_new = place.posted < ctx.watermark;
+        for place in &mut self.places {
+            let (server, is_new) = (place.server, place.posted < ctx.watermark);
             let is_due = is_new && place.posted < place.swapped
                 || ctx.pool.has_frame(server) && (place.again.due(ctx.now, AGAIN) || is_new);
             if is_due && ctx.pool.send(server, &write, Purpose::Post) {
