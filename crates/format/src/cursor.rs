@@ -75,6 +75,11 @@ impl Cursor {
         if old < LEAST_SHRUNK { wanted } else { in_generation(wanted, old).min(Self::BUCKETS) }
     }
 
+    /// The size for a table of about `wanted` buckets that is to grow into one of `later`.
+    pub fn before(later: u32, wanted: u32) -> u32 {
+        in_generation(wanted.max(LEAST_SHRUNK), later)
+    }
+
     /// The size for a table of `old` buckets that needs only `wanted`. `grown` are the sizes of a table
     /// of its cluster that only grows. No table returns to that generation, so none ever returns to
     /// any. One of the greatest size has lost its generation, and stays as it is too.

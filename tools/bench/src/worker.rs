@@ -63,7 +63,7 @@ pub fn serve(path: &Path, index: u32) -> Result<()> {
 fn obey(order: Order, slot: &mut Option<Generator>, socket: &UnixStream) -> Result<Reply> {
     match (order, slot.as_mut().context("the generator is not prepared")) {
         (Order::Prepare(setup), _) => *slot = Some(Generator::new(*setup, JOIN_PATIENCE)?),
-        (Order::Load, generator) => generator?.load()?,
+        (Order::Load, generator) => generator?.load(None)?,
         (Order::Churn, generator) => generator?.churn()?,
         (Order::Run(plan, live), generator) => {
             let part = generator?.run(&plan, |at, tick| {

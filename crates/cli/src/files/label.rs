@@ -6,12 +6,13 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use hotshard_control::Era;
 use hotshard_format::time::UnixMillis;
+use serde::{Deserialize, Serialize};
 
 use super::Notes;
 
 const HINT: &str = "Pass --as-written to load what there is";
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     pub era: Era,
     /// It is this one, from 1, of so many parts.
@@ -24,7 +25,7 @@ pub struct Label {
 
 impl Label {
     /// What the parts of one dump have in common.
-    fn dump(&self) -> (u32, u64, &BTreeSet<Vec<u8>>) {
+    pub fn dump(&self) -> (u32, u64, &BTreeSet<Vec<u8>>) {
         (self.parts, self.era.0, &self.prefixes)
     }
 
@@ -45,9 +46,19 @@ pub enum Sign {
     End(Label),
 }
 
+/// What to make of it if a load lacks some parts of a dump.
+#[derive(Clone, Copy, Default)]
+pub enum OtherParts {
+    Needed,
+    #[default]
+    Noted,
+    /// Other hosts load them.
+    Elsewhere,
+}
+
 /// Fails if a dump lacks its start or its end, or two may have the same keys.
-/// It also fails if parts did not begin `within` that time of each other, or if it `needs_all` and one is missing.
-pub fn check(signs: &[Sign], needs_all: bool, within: Duration, notes: &mut Notes) -> Result<()> {
+/// It also fails if parts did not begin `within` that time of each other, or if one is missing that is needed.
+pub fn check(signs: &[Sign], others: OtherParts, within: Duration, notes: &mut Notes) -> Result<()> {
     let (mut starts, mut ends) = (BTreeSet::new(), BTreeSet::new());
     // For each dump, when each part began.
     let mut dumps = BTreeMap::<_, BTreeMap<u32, u64>>::new();
@@ -62,12 +73,15 @@ pub fn check(signs: &[Sign], needs_all: bool, within: Duration, notes: &mut Note
     ensure!(ends.is_subset(&starts), "a dump lacks its first line. {HINT}");
     for ((parts, ..), found) in dumps.into_iter().filter(|((parts, ..), _)| *parts > 1) {
         if let Some(missing) = (1..=parts).find(|part| !found.contains_key(part)) {
-            if needs_all {
-                bail!(
+            match others {
+                OtherParts::Needed => bail!(
                     "part {missing}/{parts} of a dump is missing, or parts of different dumps are mixed. {HINT}"
-                );
+                ),
+                OtherParts::Noted => {
+                    notes.add(|| format!("the dump has {parts} parts,"), "and not all of them are loaded")
+                }
+                OtherParts::Elsewhere => {}
             }
-            notes.add(|| format!("the dump has {parts} parts,"), "and not all of them are loaded");
         } else if let Some((oldest, began)) = found.iter().min_by_key(|(_, began)| **began) {
             let seconds = found.values().map(|it| (it - began) / 1000).max().unwrap_or(0);
             ensure!(

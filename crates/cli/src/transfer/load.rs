@@ -16,11 +16,13 @@ use super::census::{Census, Fate};
 use super::in_doubt::InDoubt;
 use super::losses::{Outset, persist};
 use super::pace::Pace;
+use super::receipts::{self, Receipt, Verdict};
 use super::source::Source;
 use super::spared::Spared;
 use super::summary::{Summary, plural};
 use super::writer::{self, Batch, Live};
 use super::{Membership, join_all};
+use crate::files::label::OtherParts;
 use crate::files::{self, Notes, Row, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
@@ -59,6 +61,12 @@ pub struct Args {
     /// The most keys to load each second, to spare a cluster that is serving traffic
     #[arg(long, value_name = "KEYS")]
     rate: Option<NonZeroU64>,
+    /// Load only some parts of a dump, while other hosts load the rest, and leave a receipt in this folder
+    #[arg(long, value_name = "FOLDER", conflicts_with = "dry_run")]
+    receipts: Option<PathBuf>,
+    /// Load nothing. Take the paths for receipts or folders of them, and fail unless the whole dump is loaded
+    #[arg(long, conflicts_with_all = ["dry_run", "receipts"])]
+    verify: bool,
     #[command(flatten)]
     membership: Membership,
     #[command(flatten)]
@@ -68,10 +76,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if args.verify {
+        let outset = Outset::note(&args.membership)?;
+        let verdict = Verdict::reach(&args.paths, &outset, args.reading.parts_within)?;
+        return args.output.report(&verdict, verdict.text());
+    }
     let (start, mut notes) = (Instant::now(), Notes::default());
     let files = files::folders::files(&args.paths, &args.reading, &mut notes)?;
     let mut source = Source::new(&files, &args.reading, notes);
-    source.needs_all_parts = files.len() > 1 || files != args.paths;
+    source.other_parts = match args.receipts {
+        Some(_) => OtherParts::Elsewhere,
+        None if files.len() > 1 || files != args.paths => OtherParts::Needed,
+        None => OtherParts::Noted,
+    };
     if args.dry_run {
         let (summary, preview) = dry_run(source, args.if_absent)?;
         let summary = summary.timed(start.elapsed());
@@ -79,8 +96,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     // A missing cluster should not come to light only after a long check.
     args.membership.target.access()?;
+    args.receipts.as_deref().map(receipts::prepare).transpose()?;
     if !args.no_check {
         source.check().context("nothing was loaded")?;
+        if args.receipts.is_some() && !source.has_pipe() {
+            receipts::parts(source.signs()).context("nothing was loaded")?;
+        }
     }
     let summary = load(&args, source)?.timed(start.elapsed());
     args.output.report(&summary, summary.of_load(args.if_absent))
@@ -126,7 +147,11 @@ fn describe(row: &Row) -> String {
 /// room goes to the slots of keys that are refused.
 fn announcement(args: &Args, source: &Source) -> Option<u64> {
     let client = args.rate.is_none().then(|| args.membership.target.access().ok())??.client();
-    let (status, (keys, bytes)) = (client.status().ok()?.status, source.size());
+    let (status, (mut keys, mut bytes)) = (client.status().ok()?.status, source.size());
+    // The parts of a dump are about alike.
+    if let Some(own) = args.receipts.as_ref().and_then(|_| receipts::parts(source.signs()).ok()) {
+        [keys, bytes] = [keys, bytes].map(|it| it * u64::from(own[0].parts) / own.len() as u64);
+    }
     let used = status.pool_used_bytes + 2 * (bytes + keys * KEY_OVERHEAD);
     Some(if used <= status.pool_bytes / 4 * 3 { keys } else { 0 })
 }
@@ -206,6 +231,11 @@ fn load(args: &Args, mut source: Source) -> Result<Summary> {
         (counts, doubt) => doubt.and(counts)?,
     };
     let left_out = ledger_keys.report(args.if_absent, &mut source.notes)?;
+    if let Some(folder) = &args.receipts {
+        Receipt::new(outset.status.era, source.signs(), source.progress.rows)
+            .and_then(|receipt| receipt.leave_in(folder))
+            .context("all rows were loaded, but there is no receipt")?;
+    }
     source.progress.rows -= left_out;
     Ok(source.summary(counts).with_ledger_keys(left_out))
 }

@@ -9,6 +9,7 @@ mod in_doubt;
 pub mod load;
 mod losses;
 mod pace;
+mod receipts;
 pub mod restore;
 mod source;
 mod spared;

@@ -13,7 +13,7 @@ use super::census::Counts;
 use super::summary::Summary;
 use super::{Progress, progress_bar};
 use crate::files::ahead::Ahead;
-use crate::files::label::{self, Sign};
+use crate::files::label::{self, OtherParts, Sign};
 use crate::files::parts::{self, PART_BYTES, Parts};
 use crate::files::steady::{CHANGED, Stamp, Steady};
 use crate::files::{self, Columns, Empty, Notes, Options, Row, Rows};
@@ -39,13 +39,12 @@ pub struct Source<'a> {
     pub skipped: u64,
     pub progress: Progress,
     pub rows_between_updates: u64,
-    /// A part of a dump is not meant to be loaded without the others.
-    pub needs_all_parts: bool,
+    pub other_parts: OtherParts,
 }
 
 impl<'a> Source<'a> {
     pub fn new(files: &'a [PathBuf], options: &'a Options, notes: Notes) -> Self {
-        let (columns, parts, stamps, skipped, progress, needs_all_parts) = Default::default();
+        let (columns, parts, stamps, skipped, progress, other_parts) = Default::default();
         let rows_between_updates = ROWS_BETWEEN_UPDATES;
         Self {
             files,
@@ -57,7 +56,7 @@ impl<'a> Source<'a> {
             skipped,
             progress,
             rows_between_updates,
-            needs_all_parts,
+            other_parts,
         }
     }
 
@@ -114,7 +113,7 @@ impl<'a> Source<'a> {
             self.columns = columns.merge(std::mem::take(&mut self.columns));
             self.parts.extend(cut);
         }
-        match self.files.iter().any(|path| is_pipe(path)) {
+        match self.has_pipe() {
             true => Ok(()),
             false => self.check_dumps(&self.columns.signs, &mut Notes::default()),
         }
@@ -124,7 +123,7 @@ impl<'a> Source<'a> {
         if self.options.as_written {
             Ok(())
         } else {
-            label::check(signs, self.needs_all_parts, self.options.parts_within, notes)
+            label::check(signs, self.other_parts, self.options.parts_within, notes)
         }
     }
 
@@ -167,9 +166,19 @@ impl<'a> Source<'a> {
             .with_context(|| path.display().to_string())?;
         }
         notes.file = None;
-        self.check_dumps(&std::mem::take(&mut notes.signs), &mut notes)?;
+        self.columns.signs = std::mem::take(&mut notes.signs);
+        self.check_dumps(&self.columns.signs, &mut notes)?;
         self.notes = notes;
         Ok(())
+    }
+
+    /// Those that the check has found, or once the files have been read, all.
+    pub fn signs(&self) -> &[Sign] {
+        &self.columns.signs
+    }
+
+    pub fn has_pipe(&self) -> bool {
+        self.files.iter().any(|path| is_pipe(path))
     }
 
     /// Has a thread at work on each of the next few files, unless it is in parts or is a pipe.

@@ -218,6 +218,25 @@ fn dumps_of_the_longest_hashes_and_of_nothing_load() {
 }
 
 #[test]
+fn parts_that_several_hosts_load_are_verified_together() {
+    let (old, new) = (Local::start(), Local::start());
+    let content = old.fill(300);
+    let names = ["1.dump", "2.jsonl", "3.dump.zst"];
+    for (part, name) in (1..).zip(names) {
+        succeeds(old.command(&format!("dump --part {part}/3")).arg(new.path(name)));
+    }
+    new.write_rows("other.csv", "other", 1, "1");
+    fails(&mut new.command("load other.csv --receipts done"), "nothing was loaded");
+    fails(&mut new.command("load --verify done"), "no part has been loaded");
+    succeeds(&mut new.command("load 1.dump 3.dump.zst --receipts done"));
+    fails(&mut new.command("load --verify done"), "2 of 3 parts have been loaded. Missing: 2");
+    succeeds(new.command("load - --format jsonl --receipts done").stdin(fs::File::open(new.path(names[1])).unwrap()));
+    assert_eq!(new.json("load --verify done"), json!({"parts": 3, "rows": 300}));
+    new.assert_holds(0, &content);
+    fails(old.command("load --verify").arg(new.path("done")), "2 receipts of another cluster");
+}
+
+#[test]
 fn a_dump_that_is_cut_short_or_lacks_a_part_or_has_a_stale_one_is_refused() {
     let local = Local::start();
     local.fill(300);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
+use hotshard_format::peer::Cursor;
 use hotshard_map::{Mark, Placement, Shard, Tables};
 
 use super::{State, poolable};
@@ -17,6 +18,10 @@ use crate::pool::{Haunts, usable};
 /// it makes only about this many choices, which still fill the servers evenly.
 const LEAST_CHOICES: usize = 1024;
 const CHOICES_FOR_SERVER: usize = 12;
+/// A shard takes no write until its first tables are written. A steward writes this much of them in about a second.
+const QUICK_BYTES: u64 = 64 << 20;
+/// Smaller tables go ahead of the expected ones only if those are this many times as large.
+const LEAST_GROWTH: u32 = 4;
 
 /// Where one steward's first tables have gone.
 #[derive(Default)]
@@ -146,9 +151,32 @@ impl State {
                 start: 0,
             };
             formed.put_shard(id, row);
+        }
+        // Each row is told only once, as it ends up. The small tables come last, so that they leave no gaps.
+        formed.effects.changes.truncate(self.effects.changes.len());
+        let quick = QUICK_BYTES * dealer.takers.len() as u64 / BUCKET_BYTES;
+        let small = Cursor::before(buckets, (quick / formed.map.shards.len() as u64) as u32);
+        for id in (0..self.map.settings.shards).map(ShardId) {
+            let mut row = formed.map.shards[id.index()].clone();
+            if small <= buckets / LEAST_GROWTH {
+                formed.begin_small(&mut row, small);
+            }
+            formed.put_shard(id, row);
             formed.set_mark(Mark::Unwritten(id), true);
         }
         Some(formed)
+    }
+
+    /// Makes a new shard's tables its draft, if their servers have the room for smaller ones to serve meanwhile.
+    /// The steward fills a draft by plain writes, and beside the traffic.
+    fn begin_small(&mut self, row: &mut Shard, buckets: u32) {
+        let (homes, bytes) = (row.tables.replicas.clone(), u64::from(buckets) * BUCKET_BYTES);
+        if homes.iter().all(|home| self.pool.has_room(home.server, bytes)) {
+            let replicas = homes.iter().map(|home| self.pool.take_table(home.server, bytes));
+            // A shard's tables are told apart by the version of their birth.
+            let small = Tables::new(self.map.version, buckets, replicas);
+            row.draft = Some(std::mem::replace(&mut row.tables, small));
+        }
     }
 
     /// Deals an evicted node's shards out, the hottest first. With `lost`, they lose their tables.

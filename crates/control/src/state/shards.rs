@@ -3,7 +3,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Extent, Map, Placement, Shard, Tables};
+use hotshard_map::{Extent, Map, Mark, Placement, Shard, Tables};
 
 use super::{Kind, State};
 use crate::pool::{Content, Haunts, usable};
@@ -134,6 +134,9 @@ impl State {
             if Some(unused.born) == adopt {
                 if row.tables.are_lost() {
                     self.note_forfeit();
+                }
+                if unused.replicas.len() == 2 {
+                    self.set_mark(Mark::Unwritten(id), false);
                 }
                 self.complete(&mut unused, &mut row.tables);
                 std::mem::swap(&mut row.tables, &mut unused);

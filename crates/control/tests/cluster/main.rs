@@ -4,6 +4,7 @@ mod cleaning;
 mod crowding;
 mod elections;
 mod failures;
+mod first_tables;
 mod grants;
 mod late;
 mod ledgers;

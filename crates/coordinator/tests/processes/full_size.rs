@@ -1,10 +1,11 @@
 //! Not a test: this prints the figures for real coordinators with a map of the full size.
-//! It needs about 8 cores and 16 GB.
+//! It needs about 16 cores and 24 GB.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use hotshard_cluster::PortRange;
 use hotshard_coordinator::{ClusterConfig, Status};
 use hotshard_map::Map;
 use parking_lot::Mutex;
@@ -16,14 +17,18 @@ use crate::model::{Cluster, Node, SEGMENT, Shape, World};
 use crate::stand_ins::{StandIn, serve_probes};
 
 const NODES: usize = 40;
-const SERVERS: usize = 12;
+/// Members without shards, which join at once.
+const CROWD: usize = 400;
+const SERVERS: usize = 200;
 const SHARDS: u32 = 65_536;
-const KEYS: u64 = 4_000_000_000;
-/// 6 TB, both replicas counted. The model's segments are the smallest, which makes the largest map.
-const SEGMENTS: u64 = 6_000_000_000_000 / 2 / SEGMENT;
+/// The model's segments are a quarter of the real ones, so its tables are too.
+const REAL_SEGMENT: u64 = 16 << 20;
+const KEYS: u64 = 4_000_000_000 * SEGMENT / REAL_SEGMENT;
+/// 6.7 TB, both replicas counted.
+const SEGMENTS: u64 = 200_000;
 const LOOKUPS_PER_SECOND: f64 = 25e6;
-/// 3M updates of 400 bytes with their heads, and two relocations for every three of them.
-const SEGMENTS_PER_SECOND: f64 = 5e6 * 400.0 / SEGMENT as f64;
+/// A load of 4.5M keys a second writes 3.4 GB, both replicas counted. This is twice that.
+const SEGMENTS_PER_SECOND: f64 = 3.4e9 / REAL_SEGMENT as f64;
 const REPEATS: usize = 3;
 
 struct Rig {
@@ -36,7 +41,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let mut group = Group::new(3);
+        let (mut group, ports) = (Group::new(3), PortRange::reserve(SERVERS as u16).unwrap());
         let first_buckets = ClusterConfig::buckets_for(KEYS, SHARDS);
         let tables = u64::from(SHARDS * first_buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
         // The cleaner keeps about a fiftieth free.
@@ -45,7 +50,7 @@ impl Rig {
             Shape { servers: SERVERS, segments_per_server, shards: SHARDS, ..Shape::default() };
         let mut world = Cluster::new(&shape).world;
         for (nth, server) in world.servers.iter_mut().enumerate() {
-            server.address = group.spare_address(nth as u16);
+            server.address = format!("127.0.0.1:{}", ports.first() + nth as u16);
         }
         world.records.huge = true;
         group.cluster = ClusterConfig {
@@ -62,14 +67,30 @@ impl Rig {
         (0..SERVERS).for_each(|nth| serve_probes(nth, world.clone()));
         group.start_all();
         let mut rig = Self { group, world, traffic, nodes: Vec::new(), started: 0 };
-        (0..NODES).for_each(|_| rig.start_node());
-        rig.until("every node has a log", Node::has_log);
+        rig.watch("the cluster forms", |rig| {
+            (0..NODES).for_each(|_| rig.start_node());
+            rig.until("every node has a log", Node::has_log);
+            rig.until("all take writes", |node| node.map.unwritten_shards().next().is_none());
+        });
+        rig.watch("the tables grow to their expected size", |rig| {
+            rig.until("all have", |node| node.map.shards.iter().all(|row| row.draft.is_none()));
+        });
         rig
     }
 
     fn start_node(&mut self) {
-        let node = StandIn::start(self.started, &self.group.addresses, &self.traffic, &self.world);
-        self.nodes.push(node);
+        let node = Node::new(self.started, 4 << 30);
+        self.nodes.push(StandIn::start(node, &self.group.addresses, &self.traffic, &self.world));
+        self.started += 1;
+    }
+
+    /// It has a world of its own, so that it holds nobody up. No server may change from now on.
+    fn start_idle_node(&mut self) {
+        let (servers, traffic) = (self.world.lock().servers.clone(), Traffic::idle(SHARDS));
+        let (records, random) = (Default::default(), rand::make_rng());
+        let world = Arc::new(Mutex::new(World { servers, records, traffic: traffic.clone(), random }));
+        let node = Node::new(self.started, 0);
+        self.nodes.push(StandIn::start(node, &self.group.addresses, &traffic, &world));
         self.started += 1;
     }
 
@@ -130,7 +151,7 @@ impl Rig {
         let held = self.world.lock().records.held - held;
         let opened = |status: &Status| status.segments + status.segments_cleaned;
         println!(
-            "  {seconds:.0} s: {:.0} segments opened and {:.0} versions a second; {} rounds, {} \
+            "  {seconds:.1} s: {:.0} segments opened and {:.0} versions a second; {} rounds, {} \
              moves, {} evictions; {} puts found no segment; least lease left {:.0?}",
             opened(&after).saturating_sub(opened(&before)) as f64 / seconds,
             (after.map_version.0 - before.map_version.0) as f64 / seconds,
@@ -229,16 +250,15 @@ fn map() {
         rig.watch("a node and a server die", |rig| rig.lose(Some(nth), false));
         rig.watch("a node, a server and the leader die", |rig| rig.lose(Some(REPEATS + nth), true));
     }
-    rig.watch("as many nodes again join at once", |rig| {
-        let took = timed(|| {
-            (0..NODES).for_each(|_| rig.start_node());
-            rig.until("every node has a lease", |node| node.lease_until().0 > 0);
-        });
-        println!("  all have leases after {took:.0?}");
-    });
     rig.watch("a server restarts empty, and repair begins", |rig| {
         rig.world.lock().servers[SERVERS - 1].incarnation += SERVERS as u64;
         thread::sleep(Duration::from_secs(8));
     });
-    assert_eq!(rig.status().evictions, 3 * REPEATS as u64, "a live node was evicted");
+    rig.watch("a crowd joins at once", |rig| {
+        (0..CROWD).for_each(|_| rig.start_idle_node());
+        rig.until("every node has a lease", |node| node.lease_until().0 > 0);
+    });
+    rig.watch("the peak rate beside the crowd", |_| thread::sleep(Duration::from_secs(10)));
+    rig.watch("a node and the leader die", |rig| rig.lose(None, true));
+    assert_eq!(rig.status().evictions, 3 * REPEATS as u64 + 1, "a live node was evicted");
 }

@@ -70,13 +70,13 @@ pub struct Life {
 
 impl StandIn {
     pub fn start(
-        nth: usize,
+        node: model::Node,
         coordinators: &[String],
         traffic: &Traffic,
         world: &Arc<Mutex<World>>,
     ) -> Self {
         let life = Arc::new(Mutex::new(Life {
-            node: model::Node::new(nth, 4 << 30),
+            node,
             least_lease: Duration::MAX,
             traffic: traffic.clone(),
             random: rand::make_rng(),

@@ -94,12 +94,13 @@ pub fn puts_under_way(judge: &Judge) -> usize {
 
 pub fn load(
     target: &mut impl Target,
+    window: usize,
     judge: &Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
     pump(
         target,
-        puts_under_way(judge),
+        window,
         &mut (),
         keys,
         |(), key| ((), Job::Write { key: key.name().to_vec(), write: judge.preload(key) }),

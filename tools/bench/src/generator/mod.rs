@@ -180,17 +180,22 @@ impl Generator {
         }
     }
 
-    /// Stores this generator's share of the keys.
-    pub fn load(&mut self) -> Result<()> {
+    /// Stores this generator's share of the keys, with so many puts under way.
+    pub fn load(&mut self, window: Option<usize>) -> Result<()> {
+        let judge = &self.judges[0];
+        let window = window.unwrap_or_else(|| bulk::puts_under_way(judge));
         let keys = self.dataset.space().share(self.index, self.dataset.generators);
         let keys = bulk::with_progress("Loaded", keys);
-        with_target!(&self.reach, true, |target| bulk::load(target, &self.judges[0], keys))
+        with_target!(&self.reach, true, |target| bulk::load(target, window, judge, keys))
     }
 
     /// Reads and judges its share of the keys, of which the first `readers` generators have one each.
-    pub fn read_back(&self, readers: u32) -> Result<(u64, Wrongs)> {
-        let keys =
-            bulk::with_progress("Read back", self.dataset.space().share(self.index, readers));
+    /// With a `sample`, they read about so many together.
+    pub fn read_back(&self, readers: u32, sample: Option<u32>) -> Result<(u64, Wrongs)> {
+        let chance = sample.map_or(1.0, |keys| f64::from(keys) / f64::from(self.dataset.keys));
+        let (share, mut rng) = (self.dataset.space().share(self.index, readers), rand::rng());
+        let keys = share.filter(move |_| rng.random_bool(chance.min(1.0)));
+        let keys = bulk::with_progress("Read back", keys);
         with_target!(&self.reach, true, |target| bulk::read_back(target, &self.judges[0], keys))
     }
 

@@ -18,7 +18,7 @@ use crate::limits::Limits;
 use crate::observer::Observer;
 use crate::rig::valkey;
 use crate::target::Endpoints;
-use crate::units::Count;
+use crate::units::{self, Count};
 use crate::worker::JOIN_PATIENCE;
 
 /// From a run's end until every generator's requests have ended, so that budgets can be audited.
@@ -54,9 +54,12 @@ pub struct GeneratorArgs {
     /// [default: once all have]
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: Option<u32>,
-    /// The result file. It is written again after each run
+    /// The result file. It is written again after each run, and compressed if its name ends in .zst
     #[arg(long)]
     out: PathBuf,
+    /// The puts under way while loading. It gets no more done in the time that one takes [default: 8192]
+    #[arg(long, value_name = "PUTS", value_parser = value_parser!(u32).range(1..=1 << 18))]
+    load_window: Option<u32>,
     /// After loading, overwrite keys to set the cleaner going, at most until the start is near
     #[arg(long, requires = "coordinators")]
     wake_cleaner: bool,
@@ -66,10 +69,10 @@ pub struct GeneratorArgs {
     /// The last run goes on for this long after the kill, whatever --duration is
     #[arg(long, value_name = "SECONDS", requires = "kill_at", value_parser = value_parser!(u32).range(1..=86_400))]
     kill_for: Option<u32>,
-    /// After the last run, read and check every key. With --kill-at the last generator has no share
-    /// in that, so it is the one to kill
-    #[arg(long)]
-    read_back: bool,
+    /// After the last run, read and check every key, or a random sample of so many. With --kill-at
+    /// the last generator has no share in that, so it is the one to kill
+    #[arg(long, value_name = "KEYS", require_equals = true, value_parser = units::keys)]
+    read_back: Option<Option<u32>>,
     /// The address that other nodes dial, if it is not --listen
     #[arg(long, value_name = "HOST:PORT", requires = "coordinators")]
     advertise: Option<String>,
@@ -134,7 +137,7 @@ impl GeneratorArgs {
     ) -> Result<Duration> {
         generator.clear_meetings()?;
         let began = Instant::now();
-        generator.load()?;
+        generator.load(self.load_window.map(|puts| puts as usize))?;
         results.load_time = began.elapsed();
         eprintln!("Loaded in {:.0?}.", results.load_time);
         if let Some(observer) = observer.filter(|_| self.wake_cleaner) {
@@ -175,8 +178,8 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     let last = results.plans.last().context("there is no rate")?;
     sleep_until(last.unix_start + TICK * last.measured.end + DRAIN + AUDIT);
     let readers = args.count - u32::from(args.kill_at.is_some());
-    if args.read_back && *index < readers {
-        results.read_back(&generator, readers)?;
+    if let Some(sample) = args.read_back.filter(|_| *index < readers) {
+        results.read_back(&generator, readers, sample)?;
         results.write(&args.out)?;
         generator.meet(Meeting::ReadingBack, readers)?;
         // The others may have yet to see that all have come.

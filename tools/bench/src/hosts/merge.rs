@@ -43,13 +43,18 @@ fn align(parts: &mut [Part], trusted: Option<Duration>) -> Option<Duration> {
     offsets.into_iter().map(Offset::doubt).max()
 }
 
-/// How the stages went that are in no run, each by its slowest generator.
+/// How the stages went that are in no run. There is at least one file.
 fn stages(files: &[Results]) -> String {
-    let loading = files.iter().map(|file| file.load_time).max().unwrap_or_default();
+    let mut times = Vec::from_iter(files.iter().map(|file| file.load_time));
+    times.sort();
+    let [half, most, all] = [50, 90, 100].map(|it| times[(times.len() * it).div_ceil(100) - 1]);
     let read = files.iter().filter_map(|file| file.read_back);
     let read = read.reduce(|(all, most), (keys, time)| (all + keys, most.max(time)));
     let read = read.map(|(keys, time)| format!(" At the end {keys} were read back in {time:.1?}."));
-    format!("The keys were loaded in {loading:.1?}.{}", read.unwrap_or_default())
+    format!(
+        "The keys were loaded in {all:.1?}. Half of the generators took at most {half:.1?}, and 90% {most:.1?}.{}",
+        read.unwrap_or_default()
+    )
 }
 
 pub fn merge(args: &MergeArgs) -> Result<()> {

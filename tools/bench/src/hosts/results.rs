@@ -37,6 +37,10 @@ pub struct Observed {
     pub repair: Vec<Repairing>,
 }
 
+fn is_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "zst")
+}
+
 impl Results {
     pub fn new(dataset: Dataset, index: u32, access: &Access) -> Result<Self> {
         Ok(Self {
@@ -54,9 +58,9 @@ impl Results {
     }
 
     /// Wrong answers count against the last run.
-    pub fn read_back(&mut self, generator: &Generator, readers: u32) -> Result<()> {
+    pub fn read_back(&mut self, generator: &Generator, readers: u32, sample: Option<u32>) -> Result<()> {
         let began = Instant::now();
-        let (keys, wrongs) = generator.read_back(readers)?;
+        let (keys, wrongs) = generator.read_back(readers, sample)?;
         eprintln!("Read back {keys} keys: {} wrong.", wrongs.count);
         self.read_back = Some((keys, began.elapsed()));
         self.runs.last_mut().context("there was no run")?.0.audit.wrongs.merge(&wrongs);
@@ -66,14 +70,22 @@ impl Results {
     /// Replaces the file in one step, since its generator may be killed at any time.
     pub fn write(&self, path: &Path) -> Result<()> {
         let draft = path.with_added_extension("new");
-        let written = std::fs::write(&draft, serde_json::to_vec(self)?);
+        let mut bytes = serde_json::to_vec(self)?;
+        if is_compressed(path) {
+            bytes = zstd::encode_all(&bytes[..], zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        }
+        let written = std::fs::write(&draft, bytes);
         written
             .and_then(|()| std::fs::rename(draft, path))
             .with_context(|| format!("write {path:?}"))
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(path)?)?);
+        let read = || {
+            let bytes = std::fs::read(path)?;
+            let bytes = if is_compressed(path) { zstd::decode_all(&bytes[..])? } else { bytes };
+            anyhow::Ok(serde_json::from_slice::<Self>(&bytes)?)
+        };
         let results = read().with_context(|| format!("read the result file {path:?}"))?;
         ensure!(results.format == FORMAT, "{path:?} has format {}, not {FORMAT}", results.format);
         Ok(results)

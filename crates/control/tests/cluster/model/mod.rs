@@ -24,6 +24,7 @@ use traffic::Traffic;
 pub const STEP: Duration = Duration::from_millis(5);
 pub const SEGMENT: u64 = 4 << 20;
 const COORDINATORS: usize = 3;
+const FIRST_INCARNATION: u64 = 1000;
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -82,9 +83,16 @@ pub struct World {
 }
 
 impl World {
+    /// A pool may have hundreds of servers, so this first looks where the incarnation began.
+    fn position(&self, incarnation: u64) -> Option<usize> {
+        let is_at = |nth: &usize| self.servers.get(*nth).is_some_and(|it| it.incarnation == incarnation);
+        let first = incarnation.wrapping_sub(FIRST_INCARNATION) as usize;
+        std::iter::once(first).chain(0..self.servers.len()).find(is_at)
+    }
+
     fn reaches(&self, extent: &Extent, map: &Map) -> bool {
-        let incarnation = map.servers[&extent.server].incarnation;
-        self.servers.iter().any(|it| it.incarnation == incarnation && it.answers)
+        let found = self.position(map.servers[&extent.server].incarnation);
+        found.is_some_and(|nth| self.servers[nth].answers)
     }
 }
 
@@ -151,7 +159,7 @@ impl Cluster {
     pub fn new(shape: &Shape) -> Self {
         let server = |nth| Server {
             address: format!("server-{nth}"),
-            incarnation: 1000 + nth as u64,
+            incarnation: FIRST_INCARNATION + nth as u64,
             region_bytes: shape.segments_per_server * SEGMENT,
             answers: true,
             delay: Duration::ZERO,

@@ -219,8 +219,7 @@ impl Node {
     }
 
     fn silent(&self, server: &Server, now: Moment, world: &World) -> bool {
-        let found = world.servers.iter().position(|each| each.incarnation == server.incarnation);
-        found.is_none_or(|nth| now - self.heard[nth] >= SILENT)
+        world.position(server.incarnation).is_none_or(|nth| now - self.heard[nth] >= SILENT)
     }
 
     fn reach(&self, now: Moment, world: &World) -> Reach {
@@ -231,8 +230,8 @@ impl Node {
             .iter()
             .filter(|(_, row)| self.deaf_to.contains(&row.applicant.address));
         let link = |(&server, row): (_, &Server)| {
-            let found =
-                world.servers.iter().find(|it| it.incarnation == row.incarnation && it.answers)?;
+            let found = Some(&world.servers[world.position(row.incarnation)?]);
+            let found = found.filter(|it| it.answers)?;
             Some(PoolLink {
                 server,
                 round_trip: ROUND_TRIP + self.delay + found.delay,

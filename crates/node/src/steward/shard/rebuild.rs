@@ -294,6 +294,8 @@ pub struct Rebuilder {
     inserts: u64,
     growth: Growth,
     pub forecast: Forecast,
+    /// No live requests are coming.
+    is_undisturbed: bool,
     /// While a load has the cluster to itself.
     leap: Option<Leap>,
     /// For the rebuilds that can wait, which must not hold up loads and urgent ones.
@@ -310,7 +312,8 @@ impl Rebuilder {
     pub fn begin_review(&mut self, ctx: &Context, shards: &Shards, spare: &Spare) {
         self.urgent_waits = false;
         let leap = self.forecast.leap(ctx, shards.ids.len() as u64);
-        self.leap = leap.filter(|_| spare.rate().is_none());
+        self.is_undisturbed = spare.rate().is_none();
+        self.leap = leap.filter(|_| self.is_undisturbed);
     }
 
     /// The same, if the shard's tables only need to grow.
@@ -425,9 +428,12 @@ impl Rebuilder {
             );
             Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
         });
+        // A new cluster's first load waits for the tables that it was made for.
+        let is_first = !image.keeps_places && image.draft.buckets == ctx.map.settings.first_buckets;
+        let hurries = leap.is_some() || is_first && self.is_undisturbed;
         while !image.overflowed {
             let is_early = !shard.stage.is_frozen() && pace.free_at() > ctx.now;
-            if is_early && (leap.is_none() || ctx.turn.is_half_spent()) {
+            if is_early && (!hurries || ctx.turn.is_half_spent()) {
                 ctx.wake_at(pace.free_at());
                 break;
             }
