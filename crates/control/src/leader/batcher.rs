@@ -23,6 +23,10 @@ const LOST_AFTER: Duration = Duration::from_millis(300);
 pub(super) const ROUTINE_GAP: Duration = Duration::from_millis(5);
 /// The same for steps that were asked for well ahead of need. Each new map also wakes every node.
 pub(super) const LEISURELY_GAP: Duration = Duration::from_millis(30);
+/// For each entry, every coordinator stamps every server and the leader may tell every member. Entries that are
+/// this far apart for each leave them most of their time. Only what exceeds [`ROUTINE_GAP`] is added to the gaps.
+const SERVER_GAP: Duration = Duration::from_micros(125);
+const MEMBER_GAP: Duration = Duration::from_micros(25);
 /// The wait for those answers is this part of a sync, which is all that it can cost.
 const ANSWERS_WITHIN: u32 = 8;
 const LINK_WITHIN: u32 = 2;
@@ -51,6 +55,8 @@ pub(super) struct Batcher {
     flights: Vec<Flight>,
     last_tag: u64,
     pub sync_time: Duration,
+    /// What a large cluster adds to each gap.
+    extra_gap: Duration,
     pub link: Link,
     last_applied: Awake,
     /// When an entry last took all of the queue.
@@ -66,10 +72,16 @@ impl Batcher {
             flights: Vec::new(),
             last_tag: first_tag,
             sync_time: Duration::ZERO,
+            extra_gap: Duration::ZERO,
             link: Link::None,
             last_applied: Awake::default(),
             emptied: None,
         }
+    }
+
+    pub fn set_size(&mut self, servers: usize, members: usize) {
+        let gap = SERVER_GAP * servers as u32 + MEMBER_GAP * members as u32;
+        self.extra_gap = gap.saturating_sub(ROUTINE_GAP);
     }
 
     pub fn push(&mut self, step: Step) {
@@ -79,12 +91,13 @@ impl Batcher {
     /// For the answer that the next entry was waiting for.
     pub fn push_awaited(&mut self, step: Step) {
         self.push(step);
-        self.last_applied = Awake::default();
+        (self.due, self.last_applied) = Default::default();
     }
 
     /// For a step that may wait until `gap` after the last entry.
     pub fn push_routine(&mut self, step: Step, gap: Duration) {
-        self.due = self.due.min(self.emptied.map_or(Awake::default(), |at| at + gap));
+        let due = self.emptied.map_or(Awake::default(), |at| at + gap + self.extra_gap);
+        self.due = self.due.min(due);
         if self.queue.len() < QUEUE {
             self.queue.push_back(step);
         }
@@ -137,7 +150,7 @@ impl Batcher {
             return None;
         }
         if self.queue.is_empty() {
-            (self.emptied, self.due) = (Some(now), now + LEISURELY_GAP);
+            (self.emptied, self.due) = (Some(now), now + LEISURELY_GAP + self.extra_gap);
         }
         Some(self.entry(steps, has_decisions, now))
     }

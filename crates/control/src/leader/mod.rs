@@ -122,7 +122,7 @@ impl Leader {
                     if is_awaited(&each, view.map) {
                         self.batcher.push_awaited(Step::Proposal(from, each));
                     } else {
-                        let gap = patience(&each, view).max(entry_cost(view.map));
+                        let gap = patience(&each, view);
                         self.batcher.push_routine(Step::Proposal(from, each), gap);
                     }
                 }
@@ -166,6 +166,7 @@ impl Leader {
         }
         let mut decisions = Vec::new();
         self.batcher.sync_time = view.sync_time;
+        self.batcher.set_size(view.map.servers.len(), view.map.members.len());
         self.batcher.link = members::next_link(view, self.batcher.queued());
         if self.batcher.may_decide(view.awake) {
             self.decide(view, &mut decisions);
@@ -290,12 +291,6 @@ fn patience(proposal: &Proposal, view: View) -> Duration {
         Proposal::Cleaned { .. } => ROUTINE_GAP,
         _ => Duration::ZERO,
     }
-}
-
-/// About the time that an entry takes each coordinator, which stamps every server and may tell every member.
-/// Entries that are no closer than this leave it time for the rest, however large the cluster is.
-fn entry_cost(map: &Map) -> Duration {
-    Duration::from_micros(50) * (map.servers.len() + map.members.len()) as u32
 }
 
 /// Whether it is the next step of the only recovery under way.

@@ -23,6 +23,8 @@ const TURN: Duration = Duration::from_millis(200);
 const EVEN_TURN: Duration = Duration::from_secs(2);
 const EACH_STEWARD: u32 = 4;
 const TURN_BYTES: u64 = 16 << 20;
+/// A search for better homes looks at every server. A turn ends after so many looks, and the next goes on from there.
+const TURN_LOOKS: usize = 50_000;
 /// A server that has just come up may be about to go down again.
 const SETTLED: Duration = Duration::from_secs(3);
 /// Two servers are even while the lighter has at least this share of the heavier's load.
@@ -31,6 +33,7 @@ const EVEN: f64 = 0.85;
 #[derive(Debug, Default)]
 pub(super) struct Spreader {
     next_turn: Awake,
+    next_shard: usize,
 }
 
 impl Spreader {
@@ -56,12 +59,11 @@ impl Spreader {
         let splits = sides_are_even(view.map);
         let is_lopsided = |kind, homes: Homes| kind == Kind::Tables && homes.on_one_side(view.map);
         let are_split = !splits || view.state.census.count(is_lopsided) == 0;
-        for (shard, row) in view.map.all_shards() {
-            if are_split && loads.are_even()
-                || bytes >= TURN_BYTES
-                || bytes + row.tables.bytes() > room
-            {
+        for (shard, row) in view.map.all_shards().skip(std::mem::take(&mut self.next_shard)) {
+            if are_split && loads.are_even || bytes >= TURN_BYTES || bytes + row.tables.bytes() > room {
                 return;
+            } else if loads.looks >= TURN_LOOKS {
+                return self.next_shard = shard.index();
             }
             let count = begun.entry(row.placement.steward).or_default();
             if *count < EACH_STEWARD
@@ -96,39 +98,48 @@ struct Load {
     primaries: f64,
 }
 
-struct Loads(BTreeMap<ServerId, Load>);
+#[derive(Default)]
+struct Loads {
+    of: BTreeMap<ServerId, Load>,
+    /// The least share that any server's replicas take.
+    lightest: f64,
+    are_even: bool,
+    looks: usize,
+}
 
 impl Loads {
     fn new(view: View) -> Self {
         let empty = |(id, row): (&ServerId, &hotshard_map::Server)| {
             (*id, Load { unit: 1.0 / row.region_bytes as f64, ..Load::default() })
         };
-        let mut loads = Self(view.map.servers.iter().map(empty).collect());
+        let mut loads = Self { of: view.map.servers.iter().map(empty).collect(), ..Self::default() };
         for row in &view.map.shards {
             loads.add(homes(&row.tables), row.tables.bytes() as f64);
         }
+        loads.compare();
         loads
     }
 
     fn add(&mut self, homes: [ServerId; 2], bytes: f64) {
         for (id, primary) in homes.into_iter().zip([bytes, 0.0]) {
-            let load = self.0.get_mut(&id).expect("tables lie on mapped servers");
+            let load = self.of.get_mut(&id).expect("tables lie on mapped servers");
             load.replicas += bytes * load.unit;
             load.primaries += primary * load.unit;
         }
     }
 
-    fn are_even(&self) -> bool {
+    fn compare(&mut self) {
         let even = |of: fn(&Load) -> f64| {
-            let most = self.0.values().map(of).fold(0.0, f64::max);
-            self.0.values().all(|load| of(load) >= EVEN * most)
+            let most = self.of.values().map(of).fold(0.0, f64::max);
+            self.of.values().all(|load| of(load) >= EVEN * most)
         };
-        even(|load| load.replicas) && even(|load| load.primaries)
+        self.are_even = even(|load| load.replicas) && even(|load| load.primaries);
+        self.lightest = self.of.values().map(|load| load.replicas).fold(f64::MAX, f64::min);
     }
 
     /// Whether a table should go from one server to the other, by this measure.
     fn narrows(&self, from: ServerId, to: ServerId, bytes: f64, of: fn(&Load) -> f64) -> bool {
-        let (from, to) = (&self.0[&from], &self.0[&to]);
+        let (from, to) = (&self.of[&from], &self.of[&to]);
         of(to) < EVEN * of(from) && of(to) + bytes * to.unit < of(from) - bytes * from.unit / 2.0
     }
 
@@ -136,16 +147,19 @@ impl Loads {
     /// pool `splits` evenly, those are on different sides.
     fn improve(&mut self, tables: &Tables, splits: bool, view: View) -> Option<[ServerId; 2]> {
         let (old, bytes) = (homes(tables), tables.bytes() as f64);
-        let replicas = |id: &ServerId| self.0[id].replicas;
+        let all = &self.of;
+        let replicas = |id: &ServerId| all[id].replicas;
         let fits = |id: &ServerId| view.state.pool.has_room(*id, tables.bytes());
         let heavier = usize::from(replicas(&old[1]) > replicas(&old[0]));
         let are_split = |one, other| !splits || view.map.side_of(one) != view.map.side_of(other);
+        let may_gain = !are_split(old[0], old[1]) || self.lightest < EVEN * replicas(&old[heavier]);
+        self.looks += usize::from(may_gain) * 2 * self.of.len();
         let better = |moved: usize| {
-            let (from, kept) = (old[moved], old[1 - moved]);
+            let (from, kept) = may_gain.then_some((old[moved], old[1 - moved]))?;
             let suits = |id: &ServerId| {
                 *id != from && view.map.are_apart(*id, kept) && are_split(*id, kept)
             };
-            let others = self.0.keys().copied().filter(|id| suits(id) && fits(id));
+            let others = self.of.keys().copied().filter(|id| suits(id) && fits(id));
             let to = others.min_by(|a, b| replicas(a).total_cmp(&replicas(b)))?;
             let gains =
                 !are_split(from, kept) || self.narrows(from, to, bytes, |load| load.replicas);
@@ -162,9 +176,10 @@ impl Loads {
         }
         self.add(old, -bytes);
         if new.iter().any(|id| !old.contains(id)) {
-            new.sort_by(|a, b| self.0[a].primaries.total_cmp(&self.0[b].primaries));
+            new.sort_by(|a, b| self.of[a].primaries.total_cmp(&self.of[b].primaries));
         }
         self.add(new, bytes);
+        self.compare();
         Some(new)
     }
 }

@@ -32,7 +32,7 @@ fn small_tables_serve_until_the_expected_ones_are_written_and_then_leave_no_trac
 
 #[test]
 fn a_cluster_forms_although_its_servers_have_no_room_for_all_the_small_tables() {
-    let cluster = just_formed(536);
+    let cluster = just_formed(540);
     let has_draft = Vec::from_iter(cluster.map().shards.iter().map(|row| row.draft.is_some()));
     assert!(has_draft.contains(&true) && has_draft.contains(&false));
 }

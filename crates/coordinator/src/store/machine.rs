@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
-use hotshard_control::State;
+use hotshard_control::{Command, State};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, OptionalSend, RaftSnapshotBuilder, StoredMembership};
@@ -19,7 +19,8 @@ use crate::desk::Event;
 use crate::raft::{LogId, Logged, Snapshot, SnapshotMeta, Types};
 
 pub struct Machine {
-    state: State,
+    /// It is shared with a snapshot that is being written, and copied only if an entry comes meanwhile.
+    state: Arc<State>,
     /// Where in the log `state` stands.
     meta: SnapshotMeta,
     file: Arc<SnapshotFile>,
@@ -40,7 +41,7 @@ impl Machine {
             Some(snapshot) => (snapshot.meta, State::decode(&snapshot.snapshot).map_err(damaged)?),
             None => Default::default(),
         };
-        Ok(Self { state, meta, file, log, desk, monitor })
+        Ok(Self { state: state.into(), meta, file, log, desk, monitor })
     }
 
     pub fn state(&self) -> &State {
@@ -53,6 +54,18 @@ impl Machine {
 
     async fn tell_desk(&self, event: Event) -> io::Result<()> {
         self.desk.send(event).await.map_err(|_| io::Error::other(crate::Error::Desk))
+    }
+
+    /// Applies a command on another thread, since a step that changes every shard takes longer than a
+    /// leader may be silent.
+    async fn carry_out(&mut self, command: Command) -> io::Result<()> {
+        let mut state = std::mem::take(&mut self.state);
+        let work = move || {
+            Arc::make_mut(&mut state).apply(command);
+            state
+        };
+        self.state = spawn_blocking(work).await?;
+        Ok(())
     }
 
     /// Notes the cluster's id, so that after a restart it is known before the log is replayed.
@@ -82,7 +95,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(Logged(command)) => {
                     self.tell_desk(Event::Apply(command.clone())).await?;
-                    self.state.apply(command);
+                    self.carry_out(command).await?;
                 }
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);
@@ -99,8 +112,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         self.monitor.edit().counters.snapshots += 1;
-        let state = Arc::new(self.state.clone());
-        Builder { state, meta: self.meta.clone(), file: self.file.clone() }
+        Builder { state: self.state.clone(), meta: self.meta.clone(), file: self.file.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
@@ -111,7 +123,7 @@ impl RaftStateMachine<Types> for Machine {
             file.save(&snapshot).map(|()| (Box::new(state.clone()), state))
         };
         let (copy, state) = spawn_blocking(store).await??;
-        (self.state, self.meta) = (state, meta.clone());
+        (self.state, self.meta) = (state.into(), meta.clone());
         self.tell_desk(Event::Install(copy)).await?;
         self.note_cluster().await
     }

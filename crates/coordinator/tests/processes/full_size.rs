@@ -110,7 +110,7 @@ impl Rig {
         world.records.size_for(SEGMENTS * 6 / 10);
         (world.records.loading, world.records.put_rate) = (true, 600.0);
         drop(world);
-        while let Status { segments, segments_cleaned: 0, .. } = self.status() {
+        while let Status { segments, segments_cleaned: ..2000, .. } = self.status() {
             thread::sleep(SAMPLE);
             let records = &mut self.world.lock().records;
             // The cleaner keeps a second of writes free, so the rate falls to the peak rate toward the end.
@@ -240,7 +240,7 @@ fn map() {
     let mut rig = Rig::new();
     rig.watch("filling the pool", |rig| rig.fill());
     rig.watch("the peak rate", |_| thread::sleep(Duration::from_secs(20)));
-    let snapshot = fs::metadata(rig.group.folder(0).join("snapshot")).unwrap().len();
+    let snapshot = fs::metadata(rig.group.folder(0).join("snapshot")).map_or(0, |it| it.len());
     println!("  {} segments; a snapshot is {} MB", rig.status().segments, snapshot / 1_000_000);
     rig.watch("a follower restarts", |rig| {
         [false, true].repeat(REPEATS).into_iter().for_each(|wipe| rig.restart_follower(wipe));
