@@ -23,7 +23,7 @@ const ROUND: Duration = Duration::from_millis(50);
 pub const ROUNDS: usize = 3;
 /// The least harm for which a part is condemned, which is the silence for which a dead one is reported.
 pub const CONFIRM: Duration = Duration::from_millis(200);
-/// Harm is forgiven at this fraction of the fastest rate at which it can grow. So lateness that comes and goes
+/// Harm is forgiven at this fraction of a second each second. So lateness that comes and goes
 /// adds up, and a slight delay never does.
 pub const FORGIVING: u32 = 16;
 /// For how long a condemned part must be prompt. Each relapse doubles that, up to this many times.
@@ -31,8 +31,8 @@ const FIRST_TERM: Duration = Duration::from_secs(3);
 const DOUBLINGS: u32 = 6;
 /// Relapses are forgotten after this long without one, or after twice the last term if that is longer.
 const REMEMBERED: Duration = Duration::from_secs(30);
-/// Harm stops growing here, so that it can be forgiven within minutes.
-const MOST_HARM: Duration = Duration::from_secs(20);
+/// Harm stops growing here. While a part is prompt, its harm also fades to a third in this time.
+const MOST_HARM: Duration = Duration::from_secs(40);
 
 /// How long a part's answers have lately taken: the middle one of the means of three rounds.
 ///
@@ -144,7 +144,7 @@ impl Reading {
 pub enum Finding {
     Prompt,
     Unclear,
-    /// `gravity` is the harm that it does in a unit of time, from 0 to 1.
+    /// `gravity` is the harm that it does in a unit of time.
     Late {
         gravity: f64,
     },
@@ -156,12 +156,37 @@ impl Finding {
     }
 }
 
+/// The harm that has not been forgiven, and for how long the part was late in doing it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Harm {
+    pub done: Duration,
+    pub lasted: Duration,
+}
+
+impl Harm {
+    /// Takes in a finding that has held for `span`.
+    pub fn note(&mut self, finding: Finding, span: Duration) {
+        match finding {
+            Finding::Late { gravity } => {
+                self.done = MOST_HARM.min(self.done + span.mul_f64(gravity));
+                self.lasted += span;
+            }
+            Finding::Unclear => {}
+            Finding::Prompt => {
+                self.done = self.done.mul_f64((-span.div_duration_f64(MOST_HARM)).exp());
+            }
+        }
+        self.done = self.done.saturating_sub(span / FORGIVING);
+        if self.done.is_zero() {
+            self.lasted = Duration::ZERO;
+        }
+    }
+}
+
 /// The harm that a part has done, and whether the cluster should do without it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Verdict {
-    /// The harm that has not been forgiven, and for how long the part was late in doing it.
-    harm: Duration,
-    lasted: Duration,
+    harm: Harm,
     /// While it is condemned, for how much longer it has to be prompt.
     to_serve: Option<Duration>,
     /// How often it has lately been condemned or has failed, and how long it has been well since.
@@ -174,13 +199,13 @@ impl Verdict {
         self.to_serve.is_some()
     }
 
-    /// The time of the gravest lateness that would have done as much harm.
+    /// The time at a gravity of one that would have done as much harm.
     pub fn harm(&self) -> Duration {
-        self.harm
+        self.harm.done
     }
 
     pub fn lasted(&self) -> Duration {
-        self.lasted
+        self.harm.lasted
     }
 
     /// One for a part with a clean record, and doubled by each relapse.
@@ -190,14 +215,7 @@ impl Verdict {
 
     /// Takes in a finding that has held for `span`.
     pub fn note(&mut self, finding: Finding, span: Duration) {
-        if let Finding::Late { gravity } = finding {
-            self.harm = MOST_HARM.min(self.harm + span.mul_f64(gravity));
-            self.lasted += span;
-        }
-        self.harm = self.harm.saturating_sub(span / FORGIVING);
-        if self.harm.is_zero() {
-            self.lasted = Duration::ZERO;
-        }
+        self.harm.note(finding, span);
         match (self.to_serve, finding) {
             (Some(_), Finding::Late { .. }) => self.restart_term(),
             (Some(left), Finding::Prompt) if left > span => self.to_serve = Some(left - span),

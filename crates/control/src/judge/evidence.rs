@@ -11,15 +11,14 @@ use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::lateness::{FORGIVING, Finding, Reading, most_within};
 use hotshard_map::Reach;
 
-/// This much delay does all the harm that a delay can do to lookups, since it takes an auction's whole deadline.
+use super::spread::{Noise, Sample, Spread};
+
+/// This much delay takes an auction's whole deadline. It is the unit of harm, and no noise excuses more.
 const SEVERE: Duration = Duration::from_millis(40);
 /// From this delay on writes are refused, since one takes three round trips and may wait for 250 ms.
 const FATAL: Duration = Duration::from_millis(80);
-/// A late part is behind its peers by this many times their usual distance from one another. Delays on shared
-/// hosts have long tails, so it is twice what normal noise would call for.
-const SPREADS: u32 = 6;
-/// The time over which that distance is averaged.
-const SPREAD_MEMORY: Duration = Duration::from_secs(5);
+/// No request lasts long enough to suffer from more delay than this.
+const LONGEST: Duration = Duration::from_secs(2);
 /// The wait for a thread is a mean of squares, so healthy ones differ by up to three times. A late one is
 /// behind by this many times its peers' wait.
 const WAITS: u32 = 4;
@@ -35,25 +34,34 @@ const FEW_REQUESTS: u64 = 1000;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Charge {
     pub reading: Reading,
+    /// Beside its peers as they often are. That is what clients would be spared without it.
     pub finding: Finding,
-    /// It is far behind its peers just now, even if they often are as far apart.
-    pub is_behind: bool,
-    /// From 0 to 1. It is less the better the part's own work explains its delay.
-    blame: f64,
+    /// Beside its peers as they are just now.
+    pub plain: Finding,
+    /// How far it is to blame for a delay that fails requests.
+    pub fatality: f64,
 }
 
 impl Charge {
-    /// An excess under `slack` never matters, and one under `noise` is usual among its peers.
-    fn new(reading: Reading, slack: Duration, noise: Duration, blame: f64) -> Self {
+    /// An excess under `slack` never matters. `blame` is from 0 to 1, and is less the better the part's own work
+    /// explains its delay.
+    fn new(reading: Reading, slack: Duration, noise: Noise, blame: f64) -> Self {
         let slack = slack.max(SEVERE / FORGIVING);
-        let finding = reading.finding(slack.max(noise), SEVERE, blame);
-        Self { reading, finding, is_behind: reading.is_late(slack), blame }
+        let find = |reading: Reading, slack| match reading.finding(slack, SEVERE, blame) {
+            Finding::Late { .. } => Finding::Late { gravity: blame * gravity(reading.excess()) },
+            milder => milder,
+        };
+        let held = Reading { peers: reading.peers + noise.often.min(SEVERE), ..reading };
+        let finding = find(held, slack.max(noise.present));
+        let fatality = if finding.is_late() && held.excess() >= FATAL { blame } else { 0.0 };
+        Self { reading, finding, plain: find(reading, slack), fatality }
     }
+}
 
-    /// How far the part is to blame for a delay that fails requests.
-    pub fn fatality(&self) -> f64 {
-        if self.finding.is_late() && self.reading.excess() >= FATAL { self.blame } else { 0.0 }
-    }
+/// The harm that an excess does in a unit of time. Requests wait that much longer, and ever more of them fail.
+fn gravity(excess: Duration) -> f64 {
+    let excess = excess.min(LONGEST).div_duration_f64(SEVERE);
+    excess + excess * excess / 2.0
 }
 
 /// A member that the coordinators hear.
@@ -62,61 +70,6 @@ pub(crate) struct Testimony<'a> {
     pub id: Incarnation,
     pub reach: &'a Reach,
     pub has_shards: bool,
-}
-
-/// One part's delay by one measure.
-struct Sample<Id> {
-    id: Id,
-    delay: Duration,
-    /// Bytes or requests a second.
-    work: u64,
-    /// Whether others are held against it.
-    is_peer: bool,
-}
-
-/// One measure of one kind of part. It keeps how far each peer usually is from the typical one.
-#[derive(Debug)]
-struct Spread<Id>(BTreeMap<Id, Duration>);
-
-impl<Id> Default for Spread<Id> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<Id: Ord + Copy> Spread<Id> {
-    /// Gives each sample's reading and its work over the typical peer's, and the excess that is only noise.
-    fn compare(
-        &mut self,
-        samples: &[Sample<Id>],
-        least_work: u64,
-        span: Duration,
-    ) -> (Vec<(Reading, f64)>, Duration) {
-        let peers = || samples.iter().filter(|it| it.is_peer);
-        let delays = Vec::from_iter(peers().map(|it| it.delay));
-        let typical = most_within(delays.iter().copied()).unwrap_or_default();
-        let weight = span.div_duration_f64(SPREAD_MEMORY).min(1.0);
-        let usual = peers().map(|it| {
-            let distance = it.delay.abs_diff(typical);
-            let before = self.0.get(&it.id).copied().unwrap_or(distance);
-            (it.id, before.mul_f64(1.0 - weight) + distance.mul_f64(weight))
-        });
-        self.0 = usual.collect();
-        // The present distance counts too, since the mean lags when an overload begins.
-        let present = most_within(delays.iter().map(|it| it.abs_diff(typical)));
-        let spread = most_within(self.0.values().copied()).max(present).unwrap_or_default();
-
-        let work = most_within(peers().map(|it| it.work)).unwrap_or_default().max(least_work);
-        let mut among_peers = Reading::of_each(&delays);
-        let readings = samples.iter().map(|it| {
-            let reading = it.is_peer.then(|| among_peers.next()).flatten();
-            (
-                reading.unwrap_or(Reading { own: it.delay, peers: typical }),
-                it.work as f64 / work as f64,
-            )
-        });
-        (readings.collect(), spread * SPREADS)
-    }
 }
 
 /// A part's work begins to excuse it at `shares` times the typical, and does so wholly at one more.
@@ -189,10 +142,9 @@ impl Evidence {
                 );
                 let others = seen.remove(&member.id).map(on_links).into_iter().chain([on_thread]);
                 let graver = |one: Charge, other: Charge| {
-                    let is_graver =
-                        (other.fatality(), other.finding) > (one.fatality(), one.finding);
-                    let is_behind = one.is_behind || other.is_behind;
-                    Charge { is_behind, ..if is_graver { other } else { one } }
+                    let is_graver = (other.fatality, other.finding) > (one.fatality, one.finding);
+                    let plain = if other.plain > one.plain { other.plain } else { one.plain };
+                    Charge { plain, ..if is_graver { other } else { one } }
                 };
                 (member.id, others.fold(on_links(link), graver))
             };

@@ -5,17 +5,19 @@
 //!
 //! Nobody knows whether a delay will last, so this is the ski-rental problem: the judge bears a part's harm until
 //! that has cost as much as the step would. It learns from harm that passed by itself, and takes one step at a time.
-//! Only a delay that fails requests does not wait for all that. Every coordinator judges, so that a new leader has
-//! the same verdicts.
+//! A delay that fails requests need only stand out from those that have passed. Every coordinator judges, so that a
+//! new leader has the same verdicts.
 
 mod evidence;
+mod spread;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_format::lateness::{CONFIRM, FORGIVING, Finding, Verdict};
+use hotshard_format::lateness::{CONFIRM, FORGIVING, Finding, Harm, Verdict, most_within};
 use hotshard_format::time::RENEWAL;
+use tracing::info;
 
 use crate::State;
 use crate::clock::Awake;
@@ -27,8 +29,10 @@ use evidence::{Charge, Evidence};
 const TIME_FOR_LINK: Duration = Duration::from_micros(20);
 /// The bytes a second at which repair copies a server's data, and at which each taker loads a node's tables.
 const COPY_RATE: f64 = 200e6;
-/// No more harm than this is ever awaited. Copying is paced, so its disturbance does not grow with its length.
-const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// No step costs more harm than this. Copying is paced, so its disturbance does not grow with its length.
+const MOST_COST: Duration = Duration::from_secs(10);
+/// No more harm than this is ever awaited. A delay of 400 ms does it in half a second, and one of 120 ms in 4 s.
+const MOST_PATIENCE: Duration = Duration::from_secs(30);
 /// A stall and its backlog, which a lease bounds, are over by then.
 const LEAST_LATENESS: Duration = Duration::from_secs(1);
 /// A part must do this many times the harm that has lately passed by itself in another.
@@ -45,8 +49,11 @@ struct Case {
     verdict: Verdict,
     /// For how long its delay has been fatal, less what has been forgiven.
     fatal_for: Duration,
-    /// The most harm that it has lately done and then stopped doing.
+    /// Its harm with no allowance for noise, and the most that it has lately done and then stopped doing.
+    plain: Harm,
     passed: Duration,
+    /// It has done more harm than is usual for parts that then recover.
+    stands_out: bool,
     /// It has done the harm that its step would cost, whether or not the cluster can afford that.
     deserves_step: bool,
 }
@@ -56,10 +63,13 @@ impl Case {
         self.charge = charge;
         self.passed = self.passed.mul_f64((-span.div_duration_f64(PASSING_MEMORY)).exp());
         let Some(charge) = charge else { return };
-        if charge.finding == Finding::Prompt {
-            self.passed = self.passed.max(self.verdict.harm());
+        if charge.plain == Finding::Prompt {
+            self.passed = self.passed.max(self.plain.done);
         }
-        let fatal_for = self.fatal_for + span.mul_f64(charge.fatality());
+        // A real fault may last for any time once it is dealt with, and must not excuse the next for as long.
+        let is_dealt_with = self.verdict.is_condemned() && charge.plain.is_late();
+        self.plain.note(if is_dealt_with { Finding::Unclear } else { charge.plain }, span);
+        let fatal_for = self.fatal_for + span.mul_f64(charge.fatality);
         self.fatal_for = fatal_for.saturating_sub(span / FORGIVING);
         self.verdict.note(charge.finding, span);
         if self.verdict.is_condemned() {
@@ -71,11 +81,23 @@ impl Case {
         self.charge.is_some_and(|it| it.finding.is_late())
     }
 
-    /// Notes whether it deserves a step that copies for so long, when so much harm has `passed` in another part.
-    fn weigh(&mut self, copying: Duration, passed: Duration) {
-        let cost = (CONFIRM + copying) * self.verdict.backoff() + passed * BEYOND_PASSING;
-        self.deserves_step = self.verdict.harm() >= cost.min(MOST_PATIENCE)
-            && self.verdict.lasted() >= LEAST_LATENESS;
+    /// Notes whether it deserves a step that copies for so long. `passed` has the harm of each part, the most first.
+    fn weigh(&mut self, copying: Duration, passed: &[Duration]) {
+        // A part whose delay comes and goes must not excuse itself.
+        let own = passed.iter().position(|it| *it == self.passed);
+        let mut others = passed.iter().enumerate().filter(|(at, _)| Some(*at) != own);
+        let mut next = || others.next().map_or(Duration::ZERO, |(_, it)| *it * BEYOND_PASSING);
+        let has_done = |harm: Duration| self.verdict.harm() >= harm.min(MOST_PATIENCE);
+        let cost = ((CONFIRM + copying) * self.verdict.backoff()).min(MOST_COST);
+        self.deserves_step = has_done(cost + next()) && self.verdict.lasted() >= LEAST_LATENESS;
+        // One other part that recovered may have had a fault, but two show how this cluster is.
+        self.stands_out = has_done(next());
+    }
+
+    fn condemn(&mut self, address: &str) {
+        let (harm, reading) = (self.verdict.harm(), self.charge.map(|it| it.reading));
+        info!(?address, ?harm, fatal_for = ?self.fatal_for, ?reading, "a part is late");
+        self.verdict.condemn();
     }
 
     fn status(&self) -> crate::Lateness {
@@ -114,7 +136,7 @@ impl Budget {
     /// a second fault may well follow, and doubles with each further one.
     fn is_urgent(&self, case: &Case) -> bool {
         let doublings = self.0.len().saturating_sub(1).min(8);
-        case.fatal_for >= CONFIRM * (1 << doublings)
+        case.stands_out && case.fatal_for >= CONFIRM * (1 << doublings)
     }
 
     fn allows(&self, case: &Case) -> bool {
@@ -216,19 +238,14 @@ impl Judge {
         let cases = self.servers.values().chain(self.members.values().map(|it| &it.case));
         let mut passed = Vec::from_iter(cases.map(|case| case.passed));
         passed.sort_unstable_by(|a, b| b.cmp(a));
-        // A part whose delay comes and goes must not excuse itself.
-        let in_another = |case: &Case| {
-            let is_most = passed.first() == Some(&case.passed);
-            passed.get(usize::from(is_most)).copied().unwrap_or_default()
-        };
         let copying = |bytes: u64| Duration::from_secs_f64(bytes as f64 / COPY_RATE);
         for (id, case) in &mut self.servers {
             let used = state.map.servers[id].region_bytes - state.pool.arenas[id].free_bytes();
-            case.weigh(copying(used), in_another(case));
+            case.weigh(copying(used), &passed);
         }
         let takers = state.holdings().count().max(2) as u64 - 1;
         for (id, Member { case, .. }) in &mut self.members {
-            case.weigh(copying(state.holding(*id).index_bytes / takers), in_another(case));
+            case.weigh(copying(state.holding(*id).index_bytes / takers), &passed);
         }
     }
 
@@ -243,7 +260,7 @@ impl Judge {
                 || self.budget.allows(case)
                 || case.deserves_step && !member.has_shards;
             if is_due && !case.verdict.is_condemned() && well > is_counted {
-                case.verdict.condemn();
+                case.condemn(&member.address);
                 well -= is_counted;
                 member.was_emptied |= member.has_had_shards;
                 self.budget.0.extend(member.has_shards.then_some(now));
@@ -283,9 +300,15 @@ impl Judge {
         let due = self.servers.iter_mut().filter(is_due);
         let (id, case) =
             due.max_by_key(|(id, case)| (is_down(id), case.charge.map(|it| it.reading.own)))?;
-        case.verdict.condemn();
+        case.condemn(&state.map.servers[id].address);
         self.budget.0.push_back(now);
         Some(*id)
+    }
+
+    /// What most members have to most servers.
+    pub fn round_trip(&self) -> Duration {
+        most_within(self.servers.values().filter_map(|it| Some(it.charge?.reading.own)))
+            .unwrap_or_default()
     }
 
     /// Whether a member is to have no shards and no other work.
@@ -296,7 +319,7 @@ impl Judge {
     /// Whether a member is far behind the others just now, however usual that is. Its busy time then shows its host
     /// and not its shards, and it should be given none that could go elsewhere.
     pub fn suspects(&self, id: Incarnation) -> bool {
-        self.members.get(&id).and_then(|it| it.case.charge).is_some_and(|it| it.is_behind)
+        self.members.get(&id).and_then(|it| it.case.charge).is_some_and(|it| it.plain.is_late())
     }
 
     /// Whether a member has had to give up its shards for being late.

@@ -20,9 +20,10 @@ const EVEN: f64 = 1.03;
 const LEAST_MARGIN: f64 = 0.12;
 const LEAST_CPU: f64 = 0.05;
 const WANDERS: f64 = 3.0;
-/// A node that is busy for no more than this share of its time is not relieved, however idle the
-/// others are. Latency climbs only at over twice that.
-const AT_EASE: f64 = 0.25;
+/// A node whose queue adds less than a round trip to the pool is not relieved, however idle the others are. Work
+/// waits this long at one that is half busy. Whatever the network, that begins within these shares of busy time.
+const HALF_BUSY_WAIT: f64 = 600e-6;
+const AT_EASE: (f64, f64) = (0.25, 0.75);
 /// How much excess over the margin must add up, turn by turn, and the most that one turn adds. A
 /// large shift is acted on in two turns, a slight one later, and one odd report never. But an excess
 /// as large as the mean pressure cannot wait: such a node's backlog grows with every turn.
@@ -73,7 +74,8 @@ pub(super) struct Balancer {
 
 /// The pressure that any node may have.
 fn par(gauge: &Gauge) -> f64 {
-    (AT_EASE / gauge.busy).max(1.0)
+    let at_ease = gauge.round_trip / (gauge.round_trip + HALF_BUSY_WAIT);
+    (at_ease.clamp(AT_EASE.0, AT_EASE.1) / gauge.busy).max(1.0)
 }
 
 fn margin(gauge: &Gauge) -> f64 {

@@ -106,6 +106,8 @@ pub(super) struct Gauge {
     pub jitter: f64,
     /// By what share a node's speed usually strays from its lasting speed.
     pub wander: f64,
+    /// The seconds of a usual round trip to the pool.
+    pub round_trip: f64,
 }
 
 impl Gauge {
@@ -139,6 +141,7 @@ impl Gauge {
         });
 
         self.node_load = mean_load;
+        self.round_trip = view.group.judge.round_trip().as_secs_f64();
         self.shard_load = mean_load / mean(serving().map(|node| node.holding.shards().into()));
         // The median, so that one node that really changes is not excused by its own change.
         self.wander = median(self.costs.values().map(|cost| cost.wander));

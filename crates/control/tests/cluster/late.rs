@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use hotshard_control::{Progress, Request};
 
+use crate::model::tenants::Tenants;
+use crate::model::traffic::HotSet;
 use crate::model::{Cluster, Server, Shape, ms};
 
 /// Six nodes, and six servers that each hold about 800 MB.
@@ -155,4 +157,39 @@ fn under_heavy_writes_an_empty_server_gets_about_twice_its_share_of_new_segments
     let shares =
         32.0 * homes.iter().filter(|id| **id == newest).count() as f64 / homes.len() as f64;
     assert!((1.2..2.5).contains(&shares), "{shares} shares of {}", homes.len());
+}
+
+/// Twenty nodes and sixteen servers on such hosts, under auctions that keep the stewards over half busy.
+fn among_tenants(unrest: f64, seed: u64) -> (Cluster, Tenants) {
+    let index_budget = 175 * 64 * hotshard_map::INDEX_BYTES_PER_BUCKET;
+    let shape = Shape { nodes: 20, servers: 16, shards: 2048, buckets: 64, ..Shape::default() };
+    let mut cluster =
+        Cluster::formed(&Shape { index_budget, segments_per_server: 1000, seed, ..shape });
+    cluster.load(1500);
+    cluster.steady(4e6, 0.55);
+    let traffic = &mut cluster.world.traffic;
+    (traffic.direct, traffic.hot_set, traffic.fixed_share) = (0.95, HotSet::AUCTION, 0.7);
+    let tenants = Tenants::new(&mut cluster, unrest);
+    (cluster, tenants)
+}
+
+#[test]
+fn hosts_whose_tenants_come_and_go_move_under_a_tenth_of_the_shards_and_lose_no_server() {
+    let (mut cluster, mut tenants) = among_tenants(1.3, 1);
+    for _ in 0..18 {
+        cluster.shift(&Vec::from_iter(0..20));
+        tenants.run(&mut cluster, ms(10_000), |c| assert_eq!(servers_up(c), 16));
+    }
+    assert!(cluster.status().moves < 2048 / 10, "{}", cluster.status().moves);
+}
+
+#[test]
+fn a_part_that_fails_requests_is_soon_dealt_with_among_such_hosts_too() {
+    let (mut cluster, mut tenants) = among_tenants(1.3, 1);
+    tenants.run(&mut cluster, ms(60_000), |_| {});
+    tenants.run(&mut cluster, ms(900), |c| c.world.servers[0].delay = ms(400));
+    assert_eq!(servers_up(&cluster), 15);
+    let nth = (0..20).max_by_key(|nth| shards_of(&cluster, *nth)).unwrap();
+    tenants.run(&mut cluster, ms(6000), |c| c.nodes[nth].delay = ms(160));
+    assert_eq!(shards_of(&cluster, nth), 0);
 }

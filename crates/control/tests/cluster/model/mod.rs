@@ -4,6 +4,7 @@
 mod node;
 pub mod recording;
 mod records;
+pub mod tenants;
 pub mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
