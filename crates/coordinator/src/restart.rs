@@ -381,7 +381,8 @@ fn missing_answers(shared: &Shared) -> Vec<String> {
 /// included. An empty folder is admitted by any cluster, and takes the one that most answers name.
 pub fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
     let (own, others) = (peer::own_account(shared), shared.roster.others());
-    let mut all: Vec<_> = others.into_iter().filter_map(|it| Some((it.id, Account::clone(&*it.account?)))).collect();
+    let mut all: Vec<_> =
+        others.into_iter().filter_map(|it| Some((it.id, Account::clone(&*it.account?)))).collect();
     let named = || all.iter().map(|(_, account)| account.cluster).filter(|cluster| *cluster != 0);
     let cluster = match own.cluster {
         0 => named().max_by_key(|one| named().filter(|it| it == one).count()).unwrap_or(0),

@@ -58,7 +58,12 @@ pub enum OtherParts {
 
 /// Fails if a dump lacks its start or its end, or two may have the same keys.
 /// It also fails if parts did not begin `within` that time of each other, or if one is missing that is needed.
-pub fn check(signs: &[Sign], others: OtherParts, within: Duration, notes: &mut Notes) -> Result<()> {
+pub fn check(
+    signs: &[Sign],
+    others: OtherParts,
+    within: Duration,
+    notes: &mut Notes,
+) -> Result<()> {
     let (mut starts, mut ends) = (BTreeSet::new(), BTreeSet::new());
     // For each dump, when each part began.
     let mut dumps = BTreeMap::<_, BTreeMap<u32, u64>>::new();
@@ -77,9 +82,10 @@ pub fn check(signs: &[Sign], others: OtherParts, within: Duration, notes: &mut N
                 OtherParts::Needed => bail!(
                     "part {missing}/{parts} of a dump is missing, or parts of different dumps are mixed. {HINT}"
                 ),
-                OtherParts::Noted => {
-                    notes.add(|| format!("the dump has {parts} parts,"), "and not all of them are loaded")
-                }
+                OtherParts::Noted => notes.add(
+                    || format!("the dump has {parts} parts,"),
+                    "and not all of them are loaded",
+                ),
                 OtherParts::Elsewhere => {}
             }
         } else if let Some((oldest, began)) = found.iter().min_by_key(|(_, began)| **began) {

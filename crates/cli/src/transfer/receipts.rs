@@ -126,7 +126,9 @@ impl Verdict {
 fn list(paths: &[PathBuf]) -> Result<BTreeSet<PathBuf>> {
     let mut files = BTreeSet::from_iter(paths.iter().filter(|it| !it.is_dir()).cloned());
     for folder in paths.iter().filter(|it| it.is_dir()) {
-        for entry in folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))? {
+        for entry in
+            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?
+        {
             files.extend(Some(entry?.path()).filter(|it| extension(it) == EXTENSION));
         }
     }

@@ -230,7 +230,10 @@ fn parts_that_several_hosts_load_are_verified_together() {
     fails(&mut new.command("load --verify done"), "no part has been loaded");
     succeeds(&mut new.command("load 1.dump 3.dump.zst --receipts done"));
     fails(&mut new.command("load --verify done"), "2 of 3 parts have been loaded. Missing: 2");
-    succeeds(new.command("load - --format jsonl --receipts done").stdin(fs::File::open(new.path(names[1])).unwrap()));
+    succeeds(
+        new.command("load - --format jsonl --receipts done")
+            .stdin(fs::File::open(new.path(names[1])).unwrap()),
+    );
     assert_eq!(new.json("load --verify done"), json!({"parts": 3, "rows": 300}));
     new.assert_holds(0, &content);
     fails(old.command("load --verify").arg(new.path("done")), "2 receipts of another cluster");

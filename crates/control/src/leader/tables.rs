@@ -60,7 +60,10 @@ impl Spreader {
         let is_lopsided = |kind, homes: Homes| kind == Kind::Tables && homes.on_one_side(view.map);
         let are_split = !splits || view.state.census.count(is_lopsided) == 0;
         for (shard, row) in view.map.all_shards().skip(std::mem::take(&mut self.next_shard)) {
-            if are_split && loads.are_even || bytes >= TURN_BYTES || bytes + row.tables.bytes() > room {
+            if are_split && loads.are_even
+                || bytes >= TURN_BYTES
+                || bytes + row.tables.bytes() > room
+            {
                 return;
             } else if loads.looks >= TURN_LOOKS {
                 return self.next_shard = shard.index();
@@ -112,7 +115,8 @@ impl Loads {
         let empty = |(id, row): (&ServerId, &hotshard_map::Server)| {
             (*id, Load { unit: 1.0 / row.region_bytes as f64, ..Load::default() })
         };
-        let mut loads = Self { of: view.map.servers.iter().map(empty).collect(), ..Self::default() };
+        let mut loads =
+            Self { of: view.map.servers.iter().map(empty).collect(), ..Self::default() };
         for row in &view.map.shards {
             loads.add(homes(&row.tables), row.tables.bytes() as f64);
         }

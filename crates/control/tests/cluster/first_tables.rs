@@ -27,7 +27,10 @@ fn small_tables_serve_until_the_expected_ones_are_written_and_then_leave_no_trac
     assert!(cluster.map().shards.iter().all(|it| it.tables.buckets == BUCKETS));
     assert_eq!(cluster.map().unwritten_shards().count(), 0);
     let status = cluster.status();
-    assert_eq!(status.pool_used_bytes - 2 * status.segments * crate::model::SEGMENT, taken - 2 * first);
+    assert_eq!(
+        status.pool_used_bytes - 2 * status.segments * crate::model::SEGMENT,
+        taken - 2 * first
+    );
 }
 
 #[test]

@@ -170,7 +170,12 @@ pub fn note(shared: &Shared, server: u64, words: StampWords, asked: Moment) {
 /// The swaps that a node should make for this coordinator.
 pub fn swaps(shared: &Shared) -> Vec<(u64, StampWords, StampWords)> {
     let (raise, notes) = (Raise::to(shared, wanted(shared)), shared.log.notes());
-    let seen = notes.lineup.pool.servers.iter().map(|(_, server)| (*server, shared.stamps.last_seen(*server)));
+    let seen = notes
+        .lineup
+        .pool
+        .servers
+        .iter()
+        .map(|(_, server)| (*server, shared.stamps.last_seen(*server)));
     seen.map(|(server, old)| (server, old, raise.apply(old))).filter(|it| it.1 != it.2).collect()
 }
 

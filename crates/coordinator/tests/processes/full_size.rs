@@ -88,7 +88,8 @@ impl Rig {
     fn start_idle_node(&mut self) {
         let (servers, traffic) = (self.world.lock().servers.clone(), Traffic::idle(SHARDS));
         let (records, random) = (Default::default(), rand::make_rng());
-        let world = Arc::new(Mutex::new(World { servers, records, traffic: traffic.clone(), random }));
+        let world =
+            Arc::new(Mutex::new(World { servers, records, traffic: traffic.clone(), random }));
         let node = Node::new(self.started, 0);
         self.nodes.push(StandIn::start(node, &self.group.addresses, &traffic, &world));
         self.started += 1;

@@ -58,7 +58,12 @@ impl Results {
     }
 
     /// Wrong answers count against the last run.
-    pub fn read_back(&mut self, generator: &Generator, readers: u32, sample: Option<u32>) -> Result<()> {
+    pub fn read_back(
+        &mut self,
+        generator: &Generator,
+        readers: u32,
+        sample: Option<u32>,
+    ) -> Result<()> {
         let began = Instant::now();
         let (keys, wrongs) = generator.read_back(readers, sample)?;
         eprintln!("Read back {keys} keys: {} wrong.", wrongs.count);

@@ -86,7 +86,8 @@ pub struct World {
 impl World {
     /// A pool may have hundreds of servers, so this first looks where the incarnation began.
     fn position(&self, incarnation: u64) -> Option<usize> {
-        let is_at = |nth: &usize| self.servers.get(*nth).is_some_and(|it| it.incarnation == incarnation);
+        let is_at =
+            |nth: &usize| self.servers.get(*nth).is_some_and(|it| it.incarnation == incarnation);
         let first = incarnation.wrapping_sub(FIRST_INCARNATION) as usize;
         std::iter::once(first).chain(0..self.servers.len()).find(is_at)
     }
