@@ -9,7 +9,7 @@ use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
-use crate::leader::group::Standing;
+use crate::standing::Standing;
 
 /// The driver's name for a link from a node. It is never used for a second link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -13,7 +13,7 @@ use hotshard_format::time::{LEASE, Moment};
 use hotshard_map::{MOST_GRACE, Map, Renewal, SUSPECT};
 
 use crate::clock::{Awake, Streak};
-use crate::leader::group::Standing;
+use crate::standing::Standing;
 use crate::{Gossip, Grantor, LinkId, Output, Seed};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(50);

@@ -9,7 +9,7 @@ use hotshard_map::{Map, Rack};
 
 use crate::ages::Ages;
 use crate::clock::{Awake, Clock};
-use crate::leader::group::Group;
+use crate::group::Group;
 use crate::leases::Leases;
 use crate::moves::Moves;
 use crate::roll::Roll;

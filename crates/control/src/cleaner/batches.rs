@@ -14,10 +14,10 @@ use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
 use super::{Cleaner, Clearer, DENSE, STALE, loss};
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::leader::servers::ServerWatch;
 use crate::pool::Supply;
 use crate::repair::{self, needs_repair};
 use crate::reports::Reports;
+use crate::servers::ServerWatch;
 use crate::state::{Homes, Kind};
 use crate::view::View;
 

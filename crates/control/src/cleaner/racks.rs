@@ -10,9 +10,9 @@ use tracing::{info, warn};
 use super::crowding::live;
 use super::{Cleaner, DENSE};
 use crate::command::Step;
-use crate::leader::has_one_domain;
-use crate::leader::servers::ServerWatch;
+use crate::pool::has_one_domain;
 use crate::repair::{may_return, needs_repair};
+use crate::servers::ServerWatch;
 use crate::state::rack_domain;
 use crate::view::View;
 

@@ -3,23 +3,14 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::Map;
 use tracing::warn;
 
 use super::{Leader, View};
 use crate::command::Step;
+use crate::pool::{has_one_domain, usable_servers};
 
 /// By then the nodes have reported a server that was dead at the start.
 const NODES_NOTICE: Duration = Duration::from_millis(500);
-
-fn usable(map: &Map) -> impl Iterator<Item = ServerId> {
-    map.servers.iter().filter(|(_, row)| row.is_usable()).map(|(id, _)| *id)
-}
-
-/// Whether nothing can be allocated, though two servers are usable.
-pub(crate) fn has_one_domain(map: &Map) -> bool {
-    usable(map).count() >= 2 && !map.has_pair(usable(map))
-}
 
 impl Leader {
     /// That rack may be the one that has died, while the others are only away. A segment that was opened
@@ -33,7 +24,7 @@ impl Leader {
             self.servers.probes.confirms(*id, span, view)
                 || span >= NODES_NOTICE && view.group.uses(*id) == Some(true)
         };
-        usable(view.map).filter(answers).nth(1)?;
+        usable_servers(view.map).filter(answers).nth(1)?;
         warn!("only one rack is usable, so both replicas go there");
         Some(Step::WaiveRacks(true))
     }

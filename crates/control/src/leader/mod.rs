@@ -1,17 +1,14 @@
 //! What only the leader does. All of it is rebuilt from the state and from fresh reports when
-//! another coordinator takes over. The exceptions are [`group`], [`crate::ages`] and the cleaner's
+//! another coordinator takes over. The exceptions are [`crate::group`], [`crate::ages`] and the cleaner's
 //! stock, which followers work out too.
 
 mod batcher;
-pub(crate) mod group;
 mod last_rack;
 mod ledgers;
 mod loss;
 mod members;
 mod muster;
-mod probes;
 mod requests;
-pub(crate) mod servers;
 mod tables;
 
 use std::time::Duration;
@@ -24,19 +21,18 @@ use crate::cleaner::{Cleaner, Clearer};
 use crate::clock::{Awake, Streak, TICK};
 use crate::command::{Command, FeedStep, Hints, Step};
 use crate::feed::Feed;
+use crate::group::{LASTING, OUTDONE};
 use crate::planner::Planner;
 use crate::repair::Repairer;
 use crate::reports::Reports;
+use crate::servers::ServerWatch;
 use crate::view::View;
 use crate::{Output, Probe, Probed};
 use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
-use group::{LASTING, OUTDONE};
-pub(crate) use last_rack::has_one_domain;
 use ledgers::LedgerWatch;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
-use servers::ServerWatch;
 use tables::Spreader;
 
 /// The longest address of a node or memory server.

@@ -10,10 +10,9 @@ use hotshard_format::time::Moment;
 use hotshard_map::Harm;
 
 use super::{Leader, View};
+use crate::servers::HURRIED_GAP;
 use crate::state::{Homes, Kind};
 
-/// The least time between two entries, or two probes of one server, that only questions call for.
-pub(super) const GAP: Duration = Duration::from_millis(40);
 /// An entry that has not come back by then is followed by another.
 const REPEAT: Duration = Duration::from_millis(300);
 const ENTRIES: usize = 16;
@@ -34,8 +33,9 @@ impl Muster {
     }
 
     pub fn wants_entry(&self, now: Moment) -> bool {
-        let is_due =
-            |&(_, at): &(u64, Moment)| now - at >= if at < self.called { GAP } else { REPEAT };
+        let is_due = |&(_, at): &(u64, Moment)| {
+            now - at >= if at < self.called { HURRIED_GAP } else { REPEAT }
+        };
         self.led < self.called && self.entries.back().is_none_or(is_due)
     }
 

@@ -10,10 +10,10 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::Tables;
 
-use super::servers::ServerWatch;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::pool::{sides_are_even, usable};
+use crate::pool::sides_are_even;
+use crate::servers::ServerWatch;
 use crate::state::{Homes, Kind};
 use crate::view::View;
 
@@ -25,8 +25,6 @@ const EACH_STEWARD: u32 = 4;
 const TURN_BYTES: u64 = 16 << 20;
 /// A search for better homes looks at every server. A turn ends after so many looks, and the next goes on from there.
 const TURN_LOOKS: usize = 50_000;
-/// A server that has just come up may be about to go down again.
-const SETTLED: Duration = Duration::from_secs(3);
 /// Two servers are even while the lighter has at least this share of the heavier's load.
 const EVEN: f64 = 0.85;
 
@@ -77,18 +75,6 @@ impl Spreader {
                 steps.push(Step::MoveTables { shard, epoch: row.epoch, homes });
             }
         }
-    }
-}
-
-impl ServerWatch {
-    /// Whether nothing is going on that is more urgent than evening out the servers.
-    pub fn is_calm(&self, view: View) -> bool {
-        let (map, state) = (view.map, &view.state);
-        map.globals.space.has_room()
-            && (map.servers.iter())
-                .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
-            && state.holdings().all(|(steward, _)| state.may_propose(steward))
-            && !state.census.not_whole(map).any(|(_, homes, _)| homes.readable(map))
     }
 }
 

@@ -58,6 +58,15 @@ impl Arena {
     }
 }
 
+pub(crate) fn usable_servers(map: &Map) -> impl Iterator<Item = ServerId> {
+    map.servers.iter().filter(|(_, row)| usable(row)).map(|(id, _)| *id)
+}
+
+/// Whether nothing can be allocated, though two servers are usable.
+pub(crate) fn has_one_domain(map: &Map) -> bool {
+    usable_servers(map).count() >= 2 && !map.has_pair(usable_servers(map))
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pool {
     pub arenas: BTreeMap<ServerId, Arena>,

@@ -89,10 +89,9 @@ impl Pool {
         let least = least.min(self.free_without(beside, 0, map));
         let moves = map.servers[&beside].draining;
         let open = self.usable(map).filter(|(_, arena, _)| arena.holes.blocks() > 0);
-        open.map(|(id, ..)| id).filter(move |&id| {
-            (moves || map.are_apart(beside, id))
-                && self.free_without(id, map.settings.segment_bytes.into(), map) >= least
-        })
+        let can_spare = self.can_spare(map, map.settings.segment_bytes.into(), least);
+        open.map(|(id, ..)| id)
+            .filter(move |&id| (moves || map.are_apart(beside, id)) && can_spare(id))
     }
 
     fn take_block(&mut self, server: ServerId, credit: i64) -> Extent {
@@ -114,7 +113,7 @@ impl Pool {
         // A pair without the emptiest domain can cost two from the supply.
         let exact = more > 0 && supply.free < more + 2;
         let scarce = supply.surplus.is_some() && supply.free <= 2 * supply.reserve;
-        let emptiest = self.emptiest(map).map(|(domain, _)| domain);
+        let emptiest = self.emptiest(map);
         let dominant = self.dominant_rack(map);
         let low = self.low_mark(map, supply);
         let drawbacks = |id: ServerId| {
@@ -276,9 +275,8 @@ impl Pool {
         if order.iter().any(|id| self.site_has_room(*id, bytes)) {
             order.retain(|id| self.site_has_room(*id, bytes));
         } else {
-            order.retain(|id| {
-                self.has_room(*id, bytes) && self.free_without(*id, bytes, map) >= least
-            });
+            let can_spare = self.can_spare(map, bytes, least);
+            order.retain(|id| self.has_room(*id, bytes) && can_spare(*id));
         }
         let server = self.partner(map, beside, bytes, &order)?;
         self.draws += 1;

@@ -47,21 +47,25 @@ pub(crate) struct Crew {
     pub stewards: u64,
 }
 
-/// The sum for each key, in the keys' order.
-fn sums<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> Vec<(K, u64)> {
+/// The sums for each key, in the keys' order.
+fn sums<K: Ord, const N: usize>(blocks: impl Iterator<Item = (K, [u64; N])>) -> Vec<(K, [u64; N])> {
     let mut sums = Vec::from_iter(blocks);
-    sums.sort_unstable();
-    sums.dedup_by(|(key, more), (kept, sum)| {
-        *sum += if key == kept { *more } else { 0 };
+    sums.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+    sums.dedup_by(|(key, more), (kept, sums)| {
+        sums.iter_mut().zip(more).filter(|_| key == kept).for_each(|(sum, more)| *sum += *more);
         key == kept
     });
     sums
 }
 
-/// How many pairs of blocks with different keys can be made. Every count of room goes through here.
+/// How many pairs of blocks with different keys can be made.
 pub(super) fn pairs<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> u64 {
-    let (sum, most) =
-        sums(blocks).iter().fold((0, 0), |(sum, most), (_, each)| (sum + each, most.max(*each)));
+    pairs_of(sums(blocks.map(|(key, count)| (key, [count]))).into_iter().map(|(_, [sum])| sum))
+}
+
+/// The same, from the sum for each key. Every count of room goes through here.
+fn pairs_of(sums: impl Iterator<Item = u64>) -> u64 {
+    let (sum, most) = sums.fold((0, 0), |(sum, most), each| (sum + each, most.max(each)));
     (sum / 2).min(sum - most)
 }
 
@@ -155,6 +159,14 @@ impl Pool {
         self.pairs(map, |id, it, _| it.holes.blocks().saturating_sub(taken(id)))
     }
 
+    /// Tells whether a server can give so many bytes and leave `least` segments free. Unless that is
+    /// close, it needs no pass over the others.
+    pub(super) fn can_spare(&self, map: &Map, bytes: u64, least: u64) -> impl Fn(ServerId) -> bool {
+        let blocks = bytes / u64::from(map.settings.segment_bytes);
+        let is_ample = self.pairs(map, |_, it, _| it.holes.blocks()) >= least + blocks;
+        move |server| is_ample || self.free_without(server, bytes, map) >= least
+    }
+
     /// The room that one replica of every table takes, in segments.
     fn table_blocks(&self, map: &Map) -> u64 {
         let bytes: u64 = self.arenas.values().map(|arena| arena.table_bytes).sum();
@@ -207,27 +219,31 @@ impl Pool {
         )
     }
 
-    /// The domain with the most free blocks, and how many those are.
-    pub(super) fn emptiest(&self, map: &Map) -> Option<(Domain, u64)> {
-        let free =
-            sums(self.usable_rows(map).map(|(id, it, row)| (row.domain(id), it.holes.blocks())));
-        free.into_iter().max_by_key(|(_, blocks)| *blocks)
+    /// The domain with the most free blocks.
+    pub(super) fn emptiest(&self, map: &Map) -> Option<Domain> {
+        let free = self.usable_rows(map).map(|(id, it, row)| (row.domain(id), [it.holes.blocks()]));
+        sums(free).into_iter().max_by_key(|(_, blocks)| *blocks).map(|(domain, _)| domain)
     }
 
     /// A rack with half of the pool or more, so that any pair without it wastes room.
     pub(super) fn dominant_rack(&self, map: &Map) -> Option<Domain> {
         let sizes =
-            sums(self.usable_rows(map).map(|(id, _, row)| (row.domain(id), row.region_bytes)));
-        let all: u64 = sizes.iter().map(|it| it.1).sum();
-        let (domain, most) = sizes.iter().max_by_key(|it| it.1)?;
+            sums(self.usable_rows(map).map(|(id, _, row)| (row.domain(id), [row.region_bytes])));
+        let all: u64 = sizes.iter().map(|(_, [size])| size).sum();
+        let (domain, [most]) = sizes.iter().max_by_key(|it| it.1)?;
         let is_rack = map.servers.values().any(|row| row.berth.domain == Some(*domain));
         (is_rack && sizes.len() > 2 && 2 * most >= all).then_some(*domain)
     }
 
+    /// Each entry of the log and each new segment asks for this, so it takes one pass over the servers.
     pub fn supply(&self, map: &Map) -> Supply {
         let block = u64::from(map.settings.segment_bytes).max(1);
-        let free: u64 = self.usable(map).map(|(_, arena, _)| arena.holes.blocks()).sum();
-        let capacity = self.pairs(map, |_, it, size| (size - it.table_bytes) / block);
+        let domains = sums(self.usable_rows(map).map(|(id, it, row)| {
+            let (free, all) = (it.holes.blocks(), (row.region_bytes - it.table_bytes) / block);
+            (row.domain(id), [free, free + it.retired_bytes / block, all])
+        }));
+        let [free, soon_free, capacity] =
+            [0, 1, 2].map(|nth| pairs_of(domains.iter().map(|(_, blocks)| blocks[nth])));
         // A node with no index budget never opens a segment.
         let members = map.members.values();
         let members = members.filter(|row| row.applicant.index_budget > 0).count();
@@ -238,11 +254,12 @@ impl Pool {
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
         // To empty one victim, every member may need a segment, while a third of its last one is still unused.
         let last = (members as u64 * 4 / 3 + 2).min(kept).max(deep);
-        let surplus = (self.emptiest(map))
-            .and_then(|(domain, most)| Some((domain, (2 * most).checked_sub(free + 1)? + 1)));
+        let blocks = || domains.iter().map(|&(domain, [free, ..])| (domain, free));
+        let all: u64 = blocks().map(|it| it.1).sum();
+        let surplus = blocks().find(|it| 2 * it.1 > all).map(|(domain, it)| (domain, 2 * it - all));
         Supply {
-            free: self.pairs(map, |_, it, _| it.holes.blocks()).min(self.free_ids(map)),
-            soon_free: self.pairs(map, |_, it, _| it.holes.blocks() + it.retired_bytes / block),
+            free: free.min(self.free_ids(map)),
+            soon_free,
             capacity,
             reserve,
             kept,

@@ -12,9 +12,9 @@ use hotshard_format::ids::{SegmentId, ServerId};
 use hotshard_map::{Map, Segment, Space};
 
 use crate::command::Step;
-use crate::leader::servers::ServerWatch;
 use crate::pool::{Supply, usable};
 use crate::reports::Reports;
+use crate::servers::ServerWatch;
 use crate::state::{Homes, Kind, retained};
 use crate::view::View;
 use backlog::Backlog;

@@ -44,6 +44,8 @@ const MAX_PROBES: usize = 256;
 /// How many nodes are asked for the era at a time, and how often.
 const ERA_READERS: usize = 4;
 const ERA_PERIOD: Duration = Duration::from_millis(200);
+/// A restart applies the entries since the last snapshot again. So one is taken once they have cost this much.
+const MOST_REPLAY: Duration = Duration::from_millis(500);
 /// How old a status may be that is given to an operator, and to the [`crate::Monitor`].
 const FRESH_STATUS: Duration = Duration::from_millis(50);
 const MONITOR_STATUS: Duration = Duration::from_secs(1);
@@ -109,13 +111,15 @@ pub fn start(
             Seed { id: shared.roster.id, voters: shared.roster.voters(), random: rand::random() };
         let (proposals, proposed) = mpsc::channel(QUEUE);
         let (inbox, messages) = mpsc::channel(MESSAGES);
-        tokio::spawn(proposer::propose_all(raft, proposed, shared.monitor.clone()));
+        tokio::spawn(proposer::propose_all(raft.clone(), proposed, shared.monitor.clone()));
         let configured = config.servers.clone();
         let control = Control::new(seed, config, state, clock::now());
         let counter =
             Counter { runtime, grantor: control.grantor(), shared: shared.clone(), inbox };
         let desk = Desk {
             configured,
+            raft,
+            replay: Duration::ZERO,
             control,
             shared,
             links: BTreeMap::new(),
@@ -136,6 +140,9 @@ struct Desk {
     control: Control,
     /// The memory servers that the configuration names.
     configured: Vec<String>,
+    raft: Raft,
+    /// The time that entries have taken since it last asked for a snapshot.
+    replay: Duration,
     shared: Arc<Shared>,
     links: BTreeMap<LinkId, NodeLink>,
     next_link: u64,
@@ -196,7 +203,7 @@ impl Desk {
 
     fn handle(&mut self, event: Event, now: Now) {
         match event {
-            Event::Apply(command) => self.control.apply(command, now),
+            Event::Apply(command) => self.apply(command, now),
             Event::Install(state) => self.control.install(*state, now),
             Event::CaughtUp => {
                 tracing::info!("caught up, and granting leases");
@@ -233,6 +240,17 @@ impl Desk {
             Event::Place(shard, placement, reply) => {
                 reply.send(self.advise(shard, placement)).ok();
             }
+        }
+    }
+
+    fn apply(&mut self, command: Command, now: Now) {
+        let began = clock::now().moment;
+        self.control.apply(command, now);
+        self.replay += clock::now().moment - began;
+        if self.replay >= MOST_REPLAY && self.caught_up {
+            self.replay = Duration::ZERO;
+            let raft = self.raft.clone();
+            tokio::spawn(async move { raft.trigger().snapshot().await });
         }
     }
 

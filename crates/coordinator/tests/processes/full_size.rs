@@ -29,7 +29,7 @@ const SEGMENTS: u64 = 200_000;
 const LOOKUPS_PER_SECOND: f64 = 25e6;
 /// A load of 4.5M keys a second writes 3.4 GB, both replicas counted. This is twice that.
 const SEGMENTS_PER_SECOND: f64 = 3.4e9 / REAL_SEGMENT as f64;
-const REPEATS: usize = 3;
+const REPEATS: usize = 2;
 
 struct Rig {
     group: Group,

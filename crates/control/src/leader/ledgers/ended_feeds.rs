@@ -13,7 +13,7 @@ use hotshard_map::{Border, Item, Ledger, Topic};
 
 use super::is_present;
 use crate::command::FeedStep;
-use crate::leader::servers::ServerWatch;
+use crate::servers::ServerWatch;
 use crate::view::View;
 
 /// The servers are probed about as often.

@@ -11,9 +11,9 @@ use hotshard_map::{Ledger, Map};
 use tracing::info;
 
 use self::ended_feeds::EndedFeeds;
-use super::servers::ServerWatch;
 use crate::clock::Awake;
 use crate::command::{FeedStep, Step};
+use crate::servers::ServerWatch;
 use crate::view::View;
 
 #[derive(Debug, Default)]

@@ -10,16 +10,18 @@ use hotshard_format::ids::ServerId;
 use hotshard_format::time::Moment;
 use tracing::{info, warn};
 
-use super::{View, muster};
 use crate::ages::taken_over;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::io::Notice;
+use crate::view::View;
 use crate::{Output, Probe, Probed, Readiness, Refusal};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A probe is a new connection. So servers that answer, and that the nodes use, get one in this time between them.
 const STEADY_GAP: Duration = Duration::from_millis(5);
+/// The least time between two probes of one server, or two entries of the log, that only questions call for.
+pub(crate) const HURRIED_GAP: Duration = Duration::from_millis(40);
 /// A server that was removed may come back, and then needs to hear that it can stop.
 const PROBE_REMOVED_EVERY: Duration = Duration::from_secs(2);
 /// An operator's wish to add or remove a server stands for this long after each request.
@@ -202,7 +204,7 @@ impl Probes {
                 || matches!(target.inquiry, Some(Inquiry::Answered(_)));
             let hurries = target.waiting_since.is_none()
                 && (claims && !target.claimed
-                    || is_awaited && view.now - target.asked >= muster::GAP);
+                    || is_awaited && view.now - target.asked >= HURRIED_GAP);
             if hurries || view.awake >= target.next {
                 target.next = view.awake + PROBE_LOST;
                 target.waiting_since.get_or_insert(view.awake);

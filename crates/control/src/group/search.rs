@@ -3,7 +3,23 @@
 //! A rule of thumb would not do. It can find more once some members have gone, and each such find
 //! would change the group or the leader again although no link has changed.
 
-use super::choice::Candidate;
+use std::collections::BTreeSet;
+
+use hotshard_format::ids::ServerId;
+
+pub(super) type Servers = BTreeSet<ServerId>;
+
+/// A member that the coordinators hear. Its place in the list breaks ties.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Candidate {
+    /// It can take shards. Two members that cannot have no need to reach each other.
+    pub is_steward: bool,
+    /// It was in the last group that was settled on.
+    pub is_incumbent: bool,
+    pub misses: Servers,
+    /// The places of the members that it is cut from. Each of those lists it too.
+    pub cut_from: BTreeSet<usize>,
+}
 
 /// The pairs of members that a search may look at after its first find, which is a few milliseconds.
 const EFFORT: usize = 4_000_000;

@@ -15,15 +15,16 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::time::{LEASE, RENEWAL};
 use hotshard_map::{PING, Reach, SUSPECT, Space};
-use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::clock::{Awake, Streak, TICK};
 use crate::judge::{Judge, Means, Testimony};
 use crate::leases::Leases;
+use crate::standing::{Damage, Standing, Worth};
 use crate::state::Kind;
 use crate::stock::Stock;
-use choice::{Candidate, Choice, Damage, Servers, Worth};
+use choice::Choice;
+use search::{Candidate, Servers};
 
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
@@ -81,16 +82,6 @@ impl fmt::Display for Reason {
             Self::NoSteward => write!(f, "no node that takes shards is in reach"),
         }
     }
-}
-
-/// How well the cluster would serve under one coordinator. More is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    /// What the group does without, and its worth, if there is one. It is the order in which each
-    /// coordinator chooses its own group, or hearing fewer nodes could make one seem better.
-    service: Option<(Reverse<Damage>, Worth)>,
-    /// The nodes that it hears. Only the leader can admit those that are not members.
-    callers: usize,
 }
 
 /// What is known of one member.

@@ -3,6 +3,8 @@
 //! The group decides, since it is the nodes who need a server. The probe speeds that up, and decides
 //! while there is no group.
 
+mod probes;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,10 +12,12 @@ use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::time::RENEWAL;
 use tracing::warn;
 
-use super::probes::Probes;
 use crate::clock::{Awake, Streak, TICK};
 use crate::command::Step;
+use crate::pool::usable;
 use crate::view::View;
+pub(crate) use probes::HURRIED_GAP;
+use probes::Probes;
 
 /// A complaint that has stood for this long was in two reports.
 const REPEATED: Duration = RENEWAL.saturating_add(TICK);
@@ -24,6 +28,8 @@ const CONNECTING: Duration = Duration::from_millis(500);
 const DOUBTFUL: Duration = Duration::from_millis(800);
 /// How long a server must be heard before it is up again.
 const STEADY: Duration = Duration::from_millis(300);
+/// A server that has just come up may be about to go down again.
+const SETTLED: Duration = Duration::from_secs(3);
 
 /// A server since it last went up or down.
 #[derive(Debug)]
@@ -47,7 +53,17 @@ impl ServerWatch {
         spell.map_or(Duration::ZERO, |spell| view.awake - spell.began)
     }
 
-    pub(super) fn decide(&mut self, view: View, steps: &mut Vec<Step>) {
+    /// Whether nothing is going on that is more urgent than evening out the servers.
+    pub fn is_calm(&self, view: View) -> bool {
+        let (map, state) = (view.map, &view.state);
+        map.globals.space.has_room()
+            && (map.servers.iter())
+                .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
+            && state.holdings().all(|(steward, _)| state.may_propose(steward))
+            && !state.census.not_whole(map).any(|(_, homes, _)| homes.readable(map))
+    }
+
+    pub fn decide(&mut self, view: View, steps: &mut Vec<Step>) {
         if view.is_forked {
             steps.extend(call_off_drains(view));
         }

@@ -3,43 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hotshard_format::ids::ServerId;
-use serde::{Deserialize, Serialize};
-
-use super::search;
-
-pub(super) type Servers = BTreeSet<ServerId>;
-
-/// A member that the coordinators hear. Its place in the list breaks ties.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Candidate {
-    /// It can take shards. Two members that cannot have no need to reach each other.
-    pub is_steward: bool,
-    /// It was in the last group that was settled on.
-    pub is_incumbent: bool,
-    pub misses: Servers,
-    /// The places of the members that it is cut from. Each of those lists it too.
-    pub cut_from: BTreeSet<usize>,
-}
-
-/// What doing without some servers would cost. Less is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Damage {
-    /// Segments and tables that only those servers have.
-    pub unreadable: u64,
-    /// Fewer than two servers would be left.
-    pub stops_writes: bool,
-}
-
-/// Orders groups by size, halved for each server that they do without. Of equals, the larger is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Worth(u128, usize);
-
-impl Worth {
-    pub fn of(group: &[usize], down: &Servers) -> Self {
-        Self(((group.len() as u128) << 100).unbounded_shr(down.len() as u32), group.len())
-    }
-}
+use super::search::{self, Candidate, Servers};
+use crate::standing::{Damage, Worth};
 
 /// The candidates, and the groups that have been found among them. Reports seldom change, so most
 /// reviews search for nothing.
@@ -96,6 +61,8 @@ impl Choice {
 mod tests {
     use rand::rngs::Xoshiro256PlusPlus;
     use rand::{RngExt, SeedableRng};
+
+    use hotshard_format::ids::ServerId;
 
     use super::*;
 
