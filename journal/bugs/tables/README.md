@@ -27,3 +27,4 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 | [mend-outlives-a-lost-slot](mend-outlives-a-lost-slot.md) | 2027-01-10 | Damage to a slot in both tables, during its mend, gave one stale read. |
 | [mend-outlives-a-replay](mend-outlives-a-replay.md) | 2027-01-10 | A late mend could fill a wiped cell that a replay had passed over. |
 | [earlier-drain-waits-for-acceptance](earlier-drain-waits-for-acceptance.md) | 2027-01-10 | Open: a drain that began before an upgrade waits for `accept-loss`. |
+| [mend-meets-the-same-damage](mend-meets-the-same-damage.md) | 2027-01-10 | A late mend landed on damage that had come back. |

@@ -1,10 +1,13 @@
 """A slot is wiped in one table. Its steward's mend is delayed on the way, and the steward is paused. The heir mends the slot and
 changes the key. Then the slot is wiped again, and the mend arrives. New connections to that server are late too, so nothing has closed the old one.
 
+It runs twice: the delay meets the first swap at that slot, and then the swap that has the old slot in it.
+
 Right: no read gives the old value. --control: the second damage is other than the first.
 """
 
 import contextlib
+import re
 import socket
 import struct
 import threading
@@ -25,13 +28,16 @@ class SlowPath:
         server.port += 50
         server.argv[server.argv.index("--listen") + 1] = f"127.0.0.1:{server.port}"
         self.server = server
-        self.awaited: bytes | None = None
+        self.awaited: re.Pattern | None = None
         self.met, self.delivers, self.connects = threading.Event(), threading.Event(), threading.Event()
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self) -> None:
         while True:
-            near, _ = self.listener.accept()
+            try:
+                near, _ = self.listener.accept()
+            except OSError:
+                return self.listener.close()
             if self.met.is_set():
                 self.connects.wait()
             with contextlib.suppress(OSError):
@@ -43,7 +49,7 @@ class SlowPath:
     def carry(self, source: socket.socket, sink: socket.socket) -> None:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
-                if self.awaited and self.awaited in data and not self.met.is_set():
+                if self.awaited and self.awaited.search(data) and not self.met.is_set():
                     self.met.set()
                     self.delivers.wait()
                 sink.sendall(data)
@@ -61,7 +67,7 @@ class Link(pool.Region):
         rig.need(self.verb(SWAP, offset, len(new), old + new) == old, "the slot changed meanwhile")
 
 
-def case(control: bool) -> tuple[bool, str]:
+def delay(control: bool, is_first_swap: bool) -> tuple[bool, str]:
     c = rig.Cluster(nodes=2, bare=3, servers=2, coordinators=1, shards=1, memory="128MiB")
     paths = [SlowPath(server) for server in c.servers]
     with c:
@@ -76,7 +82,8 @@ def case(control: bool) -> tuple[bool, str]:
         offset = pool.TABLES + nth * pool.CELL
         # Readers look for a key in one of the two tables.
         for path, region in zip(paths, regions):
-            path.awaited = struct.pack("<BQI", SWAP, offset, pool.CELL) + WIPED
+            swap = re.escape(struct.pack("<BQI", SWAP, offset, pool.CELL))
+            path.awaited = re.compile(swap + (WIPED if is_first_swap else b"." * pool.CELL + re.escape(old)), re.DOTALL)
             region.overwrite(offset, WIPED)
             readers[0]("GET", "budget")
             if path.met.wait(1):
@@ -96,7 +103,14 @@ def case(control: bool) -> tuple[bool, str]:
         for _ in range(10):
             values += [it("GET", "budget") for it in readers]
             rig.sleep(0.2)
+    for path in paths:
+        path.listener.shutdown(socket.SHUT_RDWR)
     return b"1000" in values, f"the old slot came back: {bool(landed)}; {values.count(b'1000')} of {len(values)} reads gave the old value"
+
+
+def case(control: bool) -> tuple[bool, str]:
+    showed, reports = zip(*(delay(control, is_first_swap) for is_first_swap in (True, False)))
+    return any(showed), ". Then ".join(reports)
 
 
 rig.main(case)

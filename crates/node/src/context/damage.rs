@@ -37,6 +37,8 @@ pub struct Damage {
     /// The shards in which this node has seen damage since it last began to go over their tables.
     pub unmended: BTreeSet<ShardId>,
     pub(super) checkups: Checkups,
+    /// How many [placeholders](super::placeholder) this node has made.
+    pub(super) placeholders: u64,
     reporting: Every,
     needing: Every,
     warning: Every,

@@ -4,6 +4,7 @@ pub mod asker;
 mod damage;
 pub mod large_replies;
 mod mend;
+pub mod placeholder;
 pub mod proof;
 pub mod purpose;
 pub mod tokens;

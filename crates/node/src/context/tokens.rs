@@ -112,6 +112,6 @@ pub struct Advance {
     pub new: Slot,
     /// Those of the table when the swap left.
     pub checks: Checks,
-    /// It only makes sure that no correction or late mend brings back what `seen` was.
+    /// It only makes sure that no correction or late mend makes an older slot of `seen`.
     pub ruins: bool,
 }

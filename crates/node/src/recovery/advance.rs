@@ -1,15 +1,12 @@
 //! Raising slots of tables whose present content is not known. A slot only moves to a higher
 //! version, so changes may come in any order, any number of times, and among late swaps.
 
-use std::cmp;
-
 use hotshard_format::ids::{MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::{CELL_BYTES, Cell, Checks, as_cell, offset_of};
 use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
-use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::context::purpose::Purpose;
@@ -18,13 +15,9 @@ use crate::context::tokens::Advance;
 /// The most swaps that may be unanswered.
 const IN_FLIGHT: usize = 4096;
 
-/// What a damaged cell becomes once it has missed the change with this version. No correction makes a slot of it, it
-/// cannot pass for unwritten memory, and no mend from before that change expects it. Ruins sort by their versions.
-fn ruin(version: u64) -> Cell {
-    let mut cell = [0xFF; CELL_BYTES];
-    cell[CELL_BYTES / 2..].copy_from_slice(&u128::from(version).to_be_bytes());
-    cell
-}
+/// What a damaged cell becomes once it has missed a change. No correction makes a slot of it, it cannot pass for
+/// unwritten memory, and no mend expects it, since those expect a [placeholder](crate::context::placeholder).
+const RUIN: Cell = [0xFF; CELL_BYTES];
 
 #[derive(Default)]
 pub struct Advancing {
@@ -47,17 +40,6 @@ impl Advancing {
         self.todo.len() > IN_FLIGHT
     }
 
-    /// Of the changes that are to ruin one cell, keeps the newest. Only one swap could succeed in each round trip.
-    fn drop_outdone_ruins(&mut self) {
-        let cell = |it: &Advance| (it.shard, it.server, it.position);
-        let mut newest = FxHashMap::default();
-        for advance in self.todo.iter().filter(|it| it.ruins) {
-            let kept = newest.entry(cell(advance)).or_insert(advance.new);
-            *kept = cmp::max_by_key(*kept, advance.new, |slot| slot.version());
-        }
-        self.todo.retain(|it| !it.ruins || !newest[&cell(it)].is_after(it.new));
-    }
-
     /// Sends what can be sent. A change for which `table` finds no table is dropped.
     pub fn poll(
         &mut self,
@@ -66,7 +48,6 @@ impl Advancing {
         purpose: impl Fn(Advance) -> Purpose,
     ) {
         self.damaged.drain(..).for_each(|shard| ctx.note_damaged_slots(shard, 1));
-        self.drop_outdone_ruins();
         self.todo.retain(|&advance| {
             if self.unanswered >= IN_FLIGHT {
                 return true;
@@ -78,7 +59,7 @@ impl Advancing {
             let checks = ctx.map.checks(advance.shard);
             let seen = if is_seen { seen } else { checks.cell(position, Slot::UNUSED) };
             let advance = Advance { checks, seen, ..advance };
-            let new = if ruins { ruin(new.version()) } else { checks.cell(position, new) };
+            let new = if ruins { RUIN } else { checks.cell(position, new) };
             let offset = table.offset + offset_of(position);
             let swap = Verb::Swap { offset, expected: &seen, new: &new };
             let sent = ctx.pool.send(advance.server, &[swap], purpose(advance));
@@ -102,9 +83,7 @@ impl Advancing {
         self.damaged.extend(sound.is_none().then_some(advance.shard));
         // A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
         // failing its check until the steward mends it from the other table.
-        let [least, most] = [advance.new.version(), u64::MAX].map(ruin);
-        let is_ruined = (least..=most).contains(&found);
-        let ruins = slot.is_none() && !is_ruined;
+        let ruins = slot.is_none() && found != RUIN;
         if ruins || slot.is_some_and(|slot| advance.replaces(slot, sound.is_some())) {
             self.todo.push(Advance { seen: found, is_seen: true, ruins, ..advance });
         }
@@ -127,15 +106,16 @@ impl Advance {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::placeholder::may_recur;
     use crate::steward::with_tables;
 
-    /// A mend is a swap that expects the damage, and an earlier steward's may come after a replay or a catch-up.
+    /// A mend is a swap that expects a placeholder, and an earlier steward's may come after a replay or a catch-up.
     #[test]
     fn a_change_leaves_no_damage_as_a_late_mend_expects_it() {
         let table = Extent { server: ServerId(0), offset: 0 };
         let ctx = &mut with_tables([table]);
         ctx.pool.add_healthy(table.server);
-        let checks = ctx.map.checks(ShardId(0));
+        let (checks, placeholder) = (ctx.map.checks(ShardId(0)), ctx.new_placeholder());
         let mut raise = |mut cell: Cell, version| {
             let mut slots = Advancing::default();
             slots.push(
@@ -160,21 +140,20 @@ mod tests {
             assert_eq!(checks.corrected(0, &cell), None, "it may have been a newer slot");
             cell
         };
-        for damage in [0, 7, 0xFF].map(|byte| [byte; CELL_BYTES]) {
+        for damage in [[0; CELL_BYTES], [7; CELL_BYTES], placeholder] {
             let once = raise(damage, 255);
-            let twice = raise(once, 256);
-            assert!(once != damage && twice != damage && twice != once);
-            assert_eq!([255, 256].map(|version| raise(twice, version)), [twice; 2]);
+            assert!(once != damage && may_recur(checks, 0, &once));
+            assert_eq!([255, 256].map(|version| raise(once, version)), [once; 2]);
         }
     }
 
     #[test]
-    fn the_changes_of_one_damaged_cell_do_not_each_ruin_it() {
+    fn the_changes_of_one_damaged_cell_take_two_round_trips_together() {
         const CHANGES: u64 = 100;
         let table = Extent { server: ServerId(0), offset: 0 };
         let ctx = &mut with_tables([table]);
         ctx.pool.add_healthy(table.server);
-        let (mut slots, mut cell, mut swaps) = (Advancing::default(), Cell::default(), 0);
+        let (mut slots, mut cell, mut trips) = (Advancing::default(), Cell::default(), 0);
         for version in 1..=CHANGES {
             let new = Slot::in_batch(7, 0, 24, false).with_version(version);
             slots.push(ShardId(0), table.server, 0, new);
@@ -183,6 +162,7 @@ mod tests {
             slots.poll(ctx, |_, _| Some(table), Purpose::CatchUp);
             let (purposes, verbs) = ctx.pool.take_unsent(table.server);
             let verbs = &mut &verbs[..];
+            trips += 1;
             for purpose in purposes {
                 let (Purpose::CatchUp(advance), Ok(Verb::Swap { expected, new, .. })) =
                     (purpose, Verb::decode(verbs))
@@ -190,13 +170,12 @@ mod tests {
                     panic!("no swap was sent")
                 };
                 slots.swapped(advance, Some(&cell));
-                swaps += 1;
                 if cell == expected {
                     cell.copy_from_slice(new);
                 }
             }
         }
-        assert_eq!((cell, swaps), (ruin(CHANGES), CHANGES + 1));
+        assert_eq!((cell, trips), (RUIN, 2));
     }
 
     #[test]
@@ -219,7 +198,7 @@ mod tests {
             follows(cell)
         };
         assert_eq!(
-            [Cell::default(), ruin(new.version())].map(follows),
+            [Cell::default(), RUIN].map(follows),
             [Some(true), None],
             "either may have been a newer slot"
         );

@@ -3,7 +3,8 @@
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
 //! steward has moved the slot on, finds something else and does nothing. One that finds damage
 //! is sent again to replace that. Damage may lie over a successor's
-//! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::context::proof).
+//! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::context::proof),
+//! and before that a [placeholder](crate::context::placeholder).
 
 use hotshard_format::ids::{BatchNumber, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
@@ -20,6 +21,7 @@ use super::changes::{Logged, Progress};
 use super::missed::Missed;
 use super::watermark::Poster;
 use crate::context::Context;
+use crate::context::placeholder::is_placeholder;
 use crate::context::proof::Held;
 use crate::context::purpose::Purpose;
 use crate::context::tokens::{Advance, Brief, Bundle, Swap};
@@ -161,15 +163,22 @@ impl WriteBack {
         let sound = checks.slot(position, &found);
         let slot = sound.or_else(|| checks.corrected(position, &found));
         let has_it = slot.is_some_and(|slot| !new.is_after(slot));
-        let is_whole = has_it && sound.is_some();
-        ctx.note_damaged_slots(swap.of.shard(), (!is_whole && ctx.holds_lease()).into());
+        let is_news = !(has_it && sound.is_some() || is_placeholder(&found));
+        ctx.note_damaged_slots(swap.of.shard(), (is_news && ctx.holds_lease()).into());
         if has_it {
             return true;
         }
         // No damage to a later slot can be expected to give the very version before.
         let before = checks.corrected(position, &swap.old).map(Slot::version);
-        if found != Cell::default() && slot.is_some_and(|slot| Some(slot.version()) == before) {
+        if slot.is_some_and(|slot| Some(slot.version()) == before) {
             self.send_again(ctx, Swap { old: found, ..swap });
+        } else if slot.is_none() && !is_placeholder(&found) {
+            if let Some(table) = current_table(ctx, &swap) {
+                let cells = [found, ctx.new_placeholder()];
+                let verb = verb(table.offset + offset_of(position), &cells);
+                let _ = ctx.pool.send(swap.server, &[verb], Purpose::Nothing);
+            }
+            self.send_again(ctx, swap);
         } else {
             ctx.proofs.hold(Held::Swap(Box::new((swap, found))), ctx.now);
         }
@@ -264,11 +273,12 @@ mod tests {
             cell[5] ^= bits;
             cell
         };
-        for (found, is_replaced) in [
-            (flipped(old, 1), true),
-            (Cell::default(), false),
-            (flipped(new.after(new), 3), false),
-            (flipped(first, 1), false),
+        for (found, is_replaced, is_held) in [
+            (flipped(old, 1), true, false),
+            (Cell::default(), false, false),
+            (flipped(new.after(new), 3), false, false),
+            (with_tables([]).new_placeholder(), false, true),
+            (flipped(first, 1), false, true),
         ] {
             let (server, of) = (ServerId(1), Fingerprint::new(ShardId(0), 7));
             let mut ctx = with_tables([Extent { server, offset: 0 }]);
@@ -279,7 +289,8 @@ mod tests {
             let mut write_back = WriteBack::default();
             assert!(!write_back.follow_up(&mut ctx, swap, found));
             assert_eq!(write_back.unsent().any(|it| it.old == found), is_replaced, "{found:?}");
-            assert_eq!(ctx.proofs.is_empty(), is_replaced);
+            assert_eq!(ctx.proofs.is_empty(), !is_held);
+            assert_eq!(write_back.unsent().count(), usize::from(!is_held));
         }
     }
 }

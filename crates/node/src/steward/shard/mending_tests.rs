@@ -106,6 +106,14 @@ impl Scene {
             self.step(event);
         }
     }
+
+    /// One read leaves placeholders, and the next mends them.
+    fn mend(&mut self, waiter: Waiter) {
+        for _ in 0..2 {
+            self.step(Event::Fetch(waiter));
+            self.finish();
+        }
+    }
 }
 
 /// Tries every way to go on from `done`, and counts those that keep the slot and those that lose it.
@@ -120,8 +128,7 @@ fn explore(done: &mut Vec<Event>, to_come: &[Event], ends: &mut [u32; 2]) {
     let first_new = next.len();
     next.extend(to_come);
     if next.is_empty() {
-        scene.step(Event::Fetch(Waiter::Renewal));
-        scene.finish();
+        scene.mend(Waiter::Renewal);
         let [Some(one), Some(other)] = scene.slots() else { panic!("unmended after {done:?}") };
         assert!(
             one == other
@@ -147,9 +154,33 @@ fn no_mend_brings_a_slot_back_that_was_taken_for_lost() {
     for first in 0..2 {
         let to_come =
             [Event::Fetch(Waiter::Load), Event::Fetch(Waiter::Renewal), Event::Wipe(1 - first)];
-        let mut ends = [0; 2];
-        explore(&mut vec![Event::Wipe(first)], &to_come, &mut ends);
-        assert!(!ends.contains(&0), "{ends:?}");
+        let wiped = placeholder_in(first);
+        for done in [&wiped[..1], &wiped] {
+            let mut ends = [0; 2];
+            explore(&mut done.to_vec(), &to_come, &mut ends);
+            assert!(!ends.contains(&0), "{ends:?}");
+        }
+    }
+}
+
+fn placeholder_in(table: usize) -> [Event; 6] {
+    use Event::{Fetch, Prove, Run, Wipe};
+    [Wipe(table), Fetch(Waiter::Renewal), Run(0), Run(1), Prove, Run(table)]
+}
+
+#[test]
+fn no_late_swap_brings_a_slot_back_when_the_same_damage_recurs() {
+    use Event::{Fetch, Prove, Run, Wipe};
+    let events =
+        [&placeholder_in(0)[..], &[Fetch(Waiter::Renewal), Run(0), Run(1), Prove]].concat();
+    for steps in [5, events.len()] {
+        let mut scene = Scene::new();
+        events[..steps].iter().for_each(|&event| scene.step(event));
+        // An heir has mended the slot and changed it.
+        scene.step(Wipe(0));
+        assert_eq!(scene.links[0].len(), 1);
+        scene.step(Run(0));
+        assert_eq!(scene.slots()[0], None);
     }
 }
 
@@ -177,8 +208,7 @@ fn no_slot_is_taken_for_lost_by_a_read_that_an_earlier_stewards_mend_could_follo
         scene.finish();
         assert!(!scene.shard.index.has_lost_slots() && scene.slots() == [None; 2]);
 
-        scene.step(Event::Fetch(Waiter::Load));
-        scene.finish();
+        scene.mend(Waiter::Load);
         assert!(scene.shard.index.has_lost_for_good());
         assert!(scene.slots().iter().all(|slot| slot.is_some_and(Slot::is_lost)));
     }

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use super::ShardState;
 use super::index::PAGE_BUCKETS;
 use crate::context::Context;
+use crate::context::placeholder::{is_placeholder, may_recur};
 use crate::context::purpose::Purpose;
 
 const BUCKET: usize = BUCKET_BYTES as usize;
@@ -182,7 +183,7 @@ impl<'a> Reconciling<'a> {
         let is_unwritten = !self.is_written && *cell == Cell::default();
         let rewrites = (self.renews || !is_unwritten)
             && !(self.is_here(position) && self.is_changing(position, slot));
-        self.damaged += u64::from(rewrites && !is_unwritten);
+        self.damaged += u64::from(rewrites && !is_unwritten && !is_placeholder(cell));
         rewrites
     }
 
@@ -191,7 +192,8 @@ impl<'a> Reconciling<'a> {
         self.shard.unpublished.reserved.contains(&position) || self.shard.is_changing(slot.tag())
     }
 
-    /// Swaps the `good` bytes in for each run of the cells whose bits are set.
+    /// Swaps the `good` bytes in for each run of the cells whose bits are set. Damage that may recur gets a
+    /// [placeholder](crate::context::placeholder) instead, which a later read mends.
     ///
     /// A swap cannot replace a newer slot. The table is in the map, so the barrier keeps its memory
     /// from other use until the swap has run.
@@ -203,7 +205,16 @@ impl<'a> Reconciling<'a> {
             cells &= !0 << end;
             let run = first as usize * CELL_BYTES..end as usize * CELL_BYTES;
             let offset = table.offset + u64::from(bucket) * BUCKET_BYTES + run.start as u64;
-            let swap = Verb::Swap { offset, expected: &old[run.clone()], new: &good[run] };
+            let (expected, mut new) = (&old[run.clone()], good[run].to_vec());
+            let positions = positions_in(bucket..bucket + 1).skip(first as usize);
+            for ((position, old), new) in
+                positions.zip(cells_in(expected)).zip(new.as_chunks_mut().0)
+            {
+                if self.is_written && may_recur(self.checks, position, &old) {
+                    *new = self.ctx.new_placeholder();
+                }
+            }
+            let swap = Verb::Swap { offset, expected, new: &new };
             let _ = self.ctx.pool.send(table.server, &[swap], Purpose::Nothing);
         }
     }
