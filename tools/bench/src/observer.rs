@@ -14,8 +14,6 @@ use crate::rig::sizes;
 
 /// How often the progress of a repair is read.
 const REPAIR_TICKS: usize = 2;
-/// A pool with this many bytes free, and one part in this many, cleans only the segments that moves leave nearly empty.
-const ROOMY: (u64, u64) = (8 << 30, 25);
 
 /// How much a repair had left to do at one time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -88,11 +86,13 @@ impl Observer {
     }
 }
 
-/// Whether cleaning has made room between the two.
+/// Whether cleaning has made at least half of the room that was filled between the two. Until a pool is short of
+/// room, it cleans only the few segments that moves leave nearly empty.
 fn has_wrapped(before: &Status, after: &Status) -> bool {
-    let free = after.pool_bytes.saturating_sub(after.pool_used_bytes);
-    after.segments_cleaned > before.segments_cleaned
-        && free < ROOMY.0.max(after.pool_bytes / ROOMY.1)
+    let cleaned = after.segments_cleaned.saturating_sub(before.segments_cleaned);
+    let growth = after.pool_used_bytes.saturating_sub(before.pool_used_bytes);
+    // Used bytes count both replicas.
+    2 * cleaned * u64::from(after.segment_bytes) > growth
 }
 
 #[cfg(test)]
@@ -100,18 +100,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_few_segments_cleaned_in_a_large_pool_with_room_are_no_cleaner_at_work() {
-        let wraps = |all: u64, used: u64, cleaned: u64| {
-            let status = |segments_cleaned| Status {
+    fn the_cleaner_is_at_work_once_it_keeps_up_however_much_is_free() {
+        let wraps = |used: u64, growth: u64, cleaned: u64| {
+            let status = |used: u64, segments_cleaned| Status {
                 segment_bytes: 4 << 20,
-                pool_bytes: all << 20,
+                pool_bytes: 450_000 << 20,
                 pool_used_bytes: used << 20,
                 segments_cleaned,
                 ..Status::default()
             };
-            has_wrapped(&status(55), &status(55 + cleaned))
+            has_wrapped(&status(used, 55), &status(used + growth, 55 + cleaned))
         };
-        assert!(!wraps(450_000, 280_000, 0) && !wraps(450_000, 280_000, 55));
-        assert!(wraps(450_000, 440_000, 1) && wraps(1000, 600, 1));
+        assert!(!wraps(280_000, 0, 0) && !wraps(280_000, 5000, 0) && !wraps(280_000, 5000, 55));
+        assert!(wraps(440_000, 0, 1) && wraps(400_000, 200, 1200));
     }
 }
