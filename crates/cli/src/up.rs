@@ -47,6 +47,9 @@ pub struct Args {
     /// Node i speaks Redis on this port plus i. Every other port is below this plus 1000
     #[arg(long, value_name = "P", default_value_t = 7379)]
     port: u16,
+    /// Have each node answer as a Valkey Cluster, so that cluster clients connect
+    #[arg(long)]
+    emulate_cluster: bool,
     /// How many shards the index has
     #[arg(long, value_name = "N", default_value_t = hotshard_cluster::SHARDS)]
     shards: u32,
@@ -80,6 +83,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     spec.add_flags(Role::MemoryServer, args.delay_us.map(|delay| format!("--delay-us={delay}")));
     spec.add_flags(Role::MemoryServer, (!args.prefault.is_on()).then_some("--no-prefault"));
+    spec.add_flags(Role::Node, args.emulate_cluster.then_some("--emulate-cluster"));
     let patience = spec.patience + Duration::from_secs(memory / SLOWEST_TAKING);
     let mut cluster = Cluster::launch(spec)?;
     if cluster.reused_folder() {

@@ -20,6 +20,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The `host:port` that other nodes dial, if it is not `listen`.
     pub advertise: Option<String>,
+    /// Where this process takes Redis cluster clients, if it does. Other nodes name that to theirs.
+    pub redis_address: Option<String>,
     /// The cluster secret. It is required unless `listen` is on loopback.
     pub secret: Option<Secret>,
     /// The most bytes for index, ids, value cache and copies together. The default is 1 GiB.
@@ -74,6 +76,7 @@ impl Config {
             coordinators: coordinators.into_iter().map(|address| address.to_string()).collect(),
             listen: Self::ANY_ADDRESS,
             advertise: None,
+            redis_address: None,
             secret: None,
             memory_budget: 1 << 30,
             no_shards: false,

@@ -54,6 +54,7 @@ impl Store {
         }
         let node_config = node::Config {
             address: advertised.unwrap_or_default(),
+            redis_address: config.redis_address,
             coordinators: config.coordinators,
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,

@@ -102,7 +102,12 @@ mod tests {
         let grantor = Grantor::new(Seed { id: 0, voters: 1, random: [0; 2] }, at(0).moment);
         let (mut map, id) = (Map::default(), Incarnation(1));
         let mut tell = |state| {
-            let applicant = Applicant { nonce: 1, address: String::new(), index_budget: 0 };
+            let applicant = Applicant {
+                nonce: 1,
+                redis_address: None,
+                address: String::new(),
+                index_budget: 0,
+            };
             let (seat, trim, allocations, rack) = Default::default();
             map.members.insert(id, Member { applicant, seat, state, trim, allocations, rack });
             grantor.follow_members(&map);

@@ -21,6 +21,8 @@ pub struct Applicant {
     pub address: String,
     /// The most that the tables of its owned shards may add up to.
     pub index_budget: u64,
+    /// Where its process takes Redis cluster clients. An unspecified IP stands for the host of `address`.
+    pub redis_address: Option<String>,
 }
 
 impl Applicant {

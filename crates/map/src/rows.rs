@@ -29,9 +29,13 @@ pub struct Member {
 }
 
 impl Member {
+    pub fn is_active(&self) -> bool {
+        self.state == MemberState::Active
+    }
+
     /// Whether it may be given shards. One with no index budget only takes requests.
     pub fn takes_shards(&self) -> bool {
-        self.state == MemberState::Active && self.applicant.index_budget > 0
+        self.is_active() && self.applicant.index_budget > 0
     }
 }
 

@@ -11,6 +11,7 @@ use hotshard_reader::Route;
 pub struct Config {
     /// Where peers reach this node.
     pub address: String,
+    pub redis_address: Option<String>,
     pub coordinators: Vec<String>,
     /// The most memory for index, ids, value cache and copies together. With zero, the node is never
     /// made a steward.
@@ -28,7 +29,16 @@ impl Config {
     pub(crate) fn for_tests() -> Self {
         let (address, coordinators, memory_budget, no_shards, remember_ids_for, rack, tuning) =
             Default::default();
-        Self { address, coordinators, memory_budget, no_shards, remember_ids_for, rack, tuning }
+        Self {
+            address,
+            redis_address: None,
+            coordinators,
+            memory_budget,
+            no_shards,
+            remember_ids_for,
+            rack,
+            tuning,
+        }
     }
 
     /// The most that owned tables may take. The rest leaves room for a table being rebuilt, and for

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hotshard_client::{Done, Job, Moment, Pipeline, Store, UnixMillis, boot_nanos};
 
 use crate::driving::Driving;
+use crate::neighbours::{Endpoint, Neighbours};
 
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
 pub trait Backend {
@@ -29,6 +30,10 @@ pub trait Backend {
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
+    /// The Redis ports of the other nodes that take cluster clients.
+    fn neighbours(&self) -> Vec<Endpoint> {
+        Vec::new()
+    }
 }
 
 #[expect(clippy::disallowed_types, reason = "a suspend is the time that this clock leaves out")]
@@ -41,15 +46,21 @@ pub struct Embedded {
     driving: Driving,
     unflushed: usize,
     began: (Moment, Awake),
+    neighbours: Option<Neighbours>,
 }
 
 impl Embedded {
-    pub fn new(store: Store, wake: impl Fn() + Send + Sync + 'static) -> Self {
+    pub fn new(
+        store: Store,
+        neighbours: Option<Neighbours>,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> Self {
         Self {
             pipeline: store.pipeline(wake).shared(),
             store,
             driving: Driving::new(std::thread::available_parallelism().map_or(2, usize::from)),
             unflushed: 0,
+            neighbours,
             began: (hotshard_client::moment(), Awake::now()),
         }
     }
@@ -105,5 +116,9 @@ impl Backend for Embedded {
     fn memory(&self) -> u64 {
         let status = self.store.status();
         status.index_bytes + status.cache_bytes + status.copy_bytes
+    }
+
+    fn neighbours(&self) -> Vec<Endpoint> {
+        self.neighbours.as_ref().map(Neighbours::list).unwrap_or_default()
     }
 }

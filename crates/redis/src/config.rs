@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use subtle::ConstantTimeEq;
 
 use crate::limits::STRANGER_BYTES;
+use crate::neighbours::Endpoint;
 
 /// Where the front end listens, and whom it lets in.
 #[derive(Clone, Debug)]
@@ -27,6 +28,12 @@ pub struct Config {
     /// The most connections at once. Half of the process's open-file limit is the most that counts,
     /// so that clients cannot take the files that the node needs for its own links.
     pub max_clients: usize,
+    /// Answer as a Valkey Cluster in which this node has every slot, so that cluster clients connect.
+    // It is off because some clients, and tools such as exporters, act otherwise when they find a cluster.
+    // See journal/design/redis/cluster-clients.md.
+    pub emulate_cluster: bool,
+    /// The `host:port` that cluster clients are told to dial, if it is not the address that they reach this host at.
+    pub advertise: Option<String>,
 }
 
 impl Config {
@@ -41,11 +48,27 @@ impl Config {
             password: None,
             tls: None,
             max_clients: Self::MAX_CLIENTS,
+            emulate_cluster: false,
+            advertise: None,
         }
+    }
+
+    /// What to give the node as its [`redis_address`](hotshard_client::Config::redis_address), so that the
+    /// cluster clients of other nodes can turn to this port.
+    pub fn cluster_address(&self) -> Option<String> {
+        self.emulate_cluster.then(|| self.advertise.clone().unwrap_or(self.listen.to_string()))
+    }
+
+    pub(crate) fn advertised(&self) -> Result<Option<Endpoint>, ServeError> {
+        let parse = |address: &String| {
+            Endpoint::parse(address).ok_or(ServeError::BadAddress(address.clone()))
+        };
+        self.advertise.as_ref().map(parse).transpose()
     }
 
     /// Whether it keeps out all whom the cluster keeps out. [`serve`](crate::serve) checks this too.
     pub fn check(&self, cluster_has_secret: bool) -> Result<(), ServeError> {
+        self.advertised()?;
         match self.password {
             None if cluster_has_secret => Err(ServeError::Unguarded),
             None if !self.listen.ip().to_canonical().is_loopback() => {
@@ -76,6 +99,8 @@ pub enum ServeError {
     PasswordFile { path: PathBuf, error: io::Error },
     #[error("the Redis password must be 1 to {STRANGER_BYTES} bytes long")]
     PasswordLength,
+    #[error("{0:?} is not an address of the form host:port")]
+    BadAddress(String),
     #[error("cannot listen for Redis clients on {place}: {error}")]
     Listen { place: String, error: io::Error },
     #[error("cannot read a PEM {what} from {path:?}: {error}")]

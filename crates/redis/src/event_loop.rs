@@ -265,7 +265,7 @@ impl<B: Backend> EventLoop<B> {
         let id = self.last_id;
         stream.register(self.poll.registry(), Token(id as usize))?;
         let has_waited = !self.paused.is_zero() && stream.begins_with_commands();
-        self.shared.roster.insert(id, Client::new(stream.peer(), now));
+        self.shared.roster.insert(id, Client::new(stream.peer(), stream.local(), now));
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
             connection.woke(self.paused, self.was_frozen, now, now);

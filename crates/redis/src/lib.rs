@@ -28,6 +28,7 @@ mod event_loop;
 mod input;
 mod limits;
 mod listener;
+mod neighbours;
 mod replies;
 mod resp;
 mod schedule;

@@ -14,6 +14,7 @@ use crate::config::{Config, ServeError};
 use crate::connection::Shared;
 use crate::event_loop::{EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::{Listener, open_files};
+use crate::neighbours::Neighbours;
 use crate::stats::Stats;
 
 /// A running front end. Dropping it shuts it down.
@@ -28,7 +29,9 @@ pub struct Server {
 /// Serves `store` to Redis clients from a thread named `hotshard-redis`. Returns once it listens.
 pub fn serve(store: Store, config: Config) -> Result<Server, ServeError> {
     config.check(store.has_secret())?;
-    Server::start(config, |waker| Embedded::new(store, move || _ = waker.wake()))
+    let neighbours =
+        config.emulate_cluster.then(|| Neighbours::follow(store.clone())).transpose()?;
+    Server::start(config, |waker| Embedded::new(store, neighbours, move || _ = waker.wake()))
 }
 
 impl Server {
@@ -42,6 +45,8 @@ impl Server {
         listener.register(poll.registry(), LISTENER)?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let facts = Facts {
+            emulates_cluster: config.emulate_cluster,
+            advertised: config.advertised()?,
             password: config.password,
             port: address.port(),
             max_clients: config.max_clients.min(open_files() / 2),

@@ -1,7 +1,7 @@
 //! A client's socket of any kind, read and written without blocking.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use mio::net::{TcpStream, UnixStream};
@@ -34,6 +34,11 @@ impl Stream {
             Self::Tcp(socket) | Self::Tls(socket, _) => socket.peer_addr().ok(),
             Self::Unix(_) => None,
         }
+    }
+
+    /// The address of this host that the client dialled, if it has one.
+    pub fn local(&self) -> Option<IpAddr> {
+        Some(socket2::SockRef::from(&self.socket()).local_addr().ok()?.as_socket()?.ip())
     }
 
     /// Whether a read that leaves room in its buffer has emptied the socket. A TLS read returns

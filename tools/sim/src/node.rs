@@ -110,6 +110,7 @@ impl World {
         // A guest has either no memory at all, or memory for copies only.
         let no_shards = is_guest && self.setup.nodes > 3;
         let config = Config {
+            redis_address: None,
             address: Host::Node(n).to_string(),
             coordinators: (0..COORDINATORS).map(|c| Host::Coordinator(c).to_string()).collect(),
             memory_budget: if is_guest && !no_shards { 0 } else { self.setup.node_memory },

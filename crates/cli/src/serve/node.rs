@@ -91,6 +91,12 @@ struct RedisArgs {
     /// The most connections at once
     #[arg(long, value_name = "N", default_value_t = hotshard_redis::Config::MAX_CLIENTS)]
     max_clients: usize,
+    /// Answer as a Valkey Cluster in which this node has every slot, so that cluster clients connect
+    #[arg(long, conflicts_with = "no_redis")]
+    emulate_cluster: bool,
+    /// The address that cluster clients are told to dial [default: the one that they reach this host at]
+    #[arg(long, value_name = "HOST:PORT", requires = "emulate_cluster")]
+    redis_advertise: Option<String>,
 }
 
 impl RedisArgs {
@@ -113,6 +119,8 @@ impl RedisArgs {
             password,
             tls: tls.map(|(certificate, key)| Tls { certificate, key }),
             max_clients: self.max_clients,
+            emulate_cluster: self.emulate_cluster,
+            advertise: self.redis_advertise,
             ..hotshard_redis::Config::new(self.redis.unwrap_or(REDIS))
         };
         config.check(has_secret)?;
@@ -134,6 +142,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config {
         listen: args.listen,
         advertise: args.advertise,
+        redis_address: redis.as_ref().and_then(hotshard_redis::Config::cluster_address),
         secret: process.secret.clone(),
         memory_budget: args.memory,
         no_shards: args.no_shards,

@@ -6,6 +6,7 @@
 mod access;
 mod budgets;
 mod clients;
+mod cluster_clients;
 mod differential;
 mod guards;
 mod random;

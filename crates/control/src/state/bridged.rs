@@ -30,6 +30,7 @@ fn modernise(state: &mut Value) {
     insert(state, "checksum", &0u64);
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
+    insert(state, "map.members.*.applicant.redis_address", &None::<String>);
     remove(state, "map.feed.restores.runs.*.overrules");
     insert(state, "map.globals.cluster_version", &ClusterVersion::FIRST);
     for path in ["round", "map.globals.round", "tally.rounds_begun", "tally.rounds_finished"] {

@@ -29,6 +29,7 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
     Some(match kind {
         0 | 1 => Step::Join(Applicant {
             nonce: (a * 64 + b) as u64,
+            redis_address: None,
             address: String::new(),
             index_budget: c as u64 * 64,
         }),
@@ -168,7 +169,12 @@ pub(super) fn with_servers(servers: usize) -> State {
     let addresses = (0..servers).map(|nth| nth.to_string()).collect();
     let mut steps = vec![Step::Create { settings, nodes: 3, policy: Policy::Planner, addresses }];
     steps.extend((0..servers).map(|nth| add_server(nth, 10_000 + nth as u64)));
-    let applicant = |nonce| Applicant { nonce, address: String::new(), index_budget: 1024 };
+    let applicant = |nonce| Applicant {
+        nonce,
+        redis_address: None,
+        address: String::new(),
+        index_budget: 1024,
+    };
     steps.extend((10_000..10_003).map(|nonce| Step::Join(applicant(nonce))));
     steps.push(Step::Form);
     let mut state = State::default();
@@ -461,7 +467,12 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
     let Some(recoverer) = state.map.recoveries[&evicted].recoverer else { panic!("no recoverer") };
     let attempt = state.map.recoveries[&evicted].attempt;
     let steps = vec![
-        Step::Join(Applicant { nonce: u64::MAX, address: String::new(), index_budget: u64::MAX }),
+        Step::Join(Applicant {
+            nonce: u64::MAX,
+            redis_address: None,
+            address: String::new(),
+            index_budget: u64::MAX,
+        }),
         Step::Proposal(
             recoverer,
             Proposal::EndLog { evicted, attempt, tail: Tail::default(), border: Border::Lost },

@@ -69,8 +69,12 @@ impl Node {
         let (map, others, renewed) = (Map::default(), Vec::new(), Instant::now());
         let mut node = Self { map, member: None, leader: link, others, renewed };
         let nonce = rand::random();
-        let applicant =
-            Applicant { nonce, address: format!("node:{nonce}"), index_budget: 1 << 30 };
+        let applicant = Applicant {
+            nonce,
+            redis_address: None,
+            address: format!("node:{nonce}"),
+            index_budget: 1 << 30,
+        };
         node.leader.send(&node.renewal())?;
         // It has only one life, so no map is too old to ask with.
         node.repeat(&ToCoordinator::Join(applicant, MapVersion(u64::MAX)), |map| {

@@ -178,8 +178,10 @@ mod tests {
     fn a_member_that_is_being_evicted_gives_its_lease_up_and_says_so() {
         let (mut departure, ctx) = (Departure::default(), &mut Context::new(Config::for_tests()));
         let (nonce, address, index_budget, seat, trim, allocations) = Default::default();
-        let (applicant, state) =
-            (Applicant { nonce, address, index_budget }, MemberState::Evicting);
+        let (applicant, state) = (
+            Applicant { nonce, redis_address: None, address, index_budget },
+            MemberState::Evicting,
+        );
         (ctx.me, ctx.lease) = (Incarnation(1), ctx.now + LEASE);
         ctx.map
             .members

@@ -104,7 +104,12 @@ impl Node {
             if self.departure.joins() && self.joining.proposal_due(ctx.now) {
                 let (address, index_budget) =
                     (ctx.config.address.clone(), ctx.config.index_budget());
-                let applicant = Applicant { nonce: self.nonce, address, index_budget };
+                let applicant = Applicant {
+                    nonce: self.nonce,
+                    redis_address: ctx.config.redis_address.clone(),
+                    address,
+                    index_budget,
+                };
                 self.coordinators.apply(&applicant, ctx.map.version, ctx.now);
             }
             return renewal;

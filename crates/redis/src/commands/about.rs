@@ -9,6 +9,7 @@ use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, Roster, bad_subcommand, help, is, lowercase};
 use crate::census::Census;
 use crate::config::Password;
+use crate::neighbours::Endpoint;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
 use crate::stats::Stats;
@@ -19,14 +20,13 @@ pub const REDIS_VERSION: &str = "7.2.4";
 const COMMAND_SUBCOMMANDS: &[&str] = &["count", "list", "info", "docs", "getkeys", "help"];
 const CONFIG_SUBCOMMANDS: &[&str] = &["get", "help"];
 /// The settings that tools ask for, and that have a true answer here.
-const SETTINGS: [(&str, &str); 10] = [
+const SETTINGS: [(&str, &str); 9] = [
     ("save", ""),
     ("appendonly", "no"),
     ("databases", "1"),
     ("maxmemory", "0"),
     ("maxmemory-policy", "noeviction"),
     ("timeout", "0"),
-    ("cluster-enabled", "no"),
     ("notify-keyspace-events", ""),
     ("slowlog-log-slower-than", "-1"),
     ("latency-monitor-threshold", "0"),
@@ -44,6 +44,7 @@ pub struct Server<'a> {
     pub roster: &'a mut Roster,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
+    pub neighbours: &'a dyn Fn() -> Vec<Endpoint>,
 }
 
 /// What is true of the server for as long as it runs.
@@ -52,6 +53,14 @@ pub struct Facts {
     pub port: u16,
     pub max_clients: usize,
     pub started: Moment,
+    pub emulates_cluster: bool,
+    pub advertised: Option<Endpoint>,
+}
+
+impl Facts {
+    pub(super) fn mode(&self) -> &'static str {
+        if self.emulates_cluster { "cluster" } else { "standalone" }
+    }
 }
 
 /// `INFO [section...]`
@@ -104,8 +113,8 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
         ("redis_version", REDIS_VERSION.into()),
         ("server_name", "hotshard".into()),
         ("hotshard_version", env!("CARGO_PKG_VERSION").into()),
-        ("redis_mode", "standalone".into()),
-        ("server_mode", "standalone".into()),
+        ("redis_mode", facts.mode().into()),
+        ("server_mode", facts.mode().into()),
         ("arch_bits", usize::BITS.to_string()),
         ("process_id", std::process::id().to_string()),
         ("tcp_port", facts.port.to_string()),
@@ -141,7 +150,7 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
         ("Persistence", idle.map(|name| (name, "0".into())).into()),
         ("Stats", counts),
         ("Replication", vec![("role", "master".into()), ("connected_slaves", "0".into())]),
-        ("Cluster", vec![("cluster_enabled", "0".into())]),
+        ("Cluster", vec![("cluster_enabled", u8::from(facts.emulates_cluster).to_string())]),
         // The count is added when it is known.
         ("Keyspace", Vec::new()),
     ]
@@ -150,7 +159,9 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
 /// `CONFIG GET pattern...`
 pub fn config(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let max_clients = context.server.facts.max_clients.to_string();
-    let settings = [&SETTINGS[..], &[("maxclients", &max_clients)]].concat();
+    let cluster = if context.server.facts.emulates_cluster { "yes" } else { "no" };
+    let settings =
+        [&SETTINGS[..], &[("maxclients", &max_clients), ("cluster-enabled", cluster)]].concat();
     match (lowercase(&words[1]).as_str(), words.len()) {
         ("get", 3..) => context.answer(|out| {
             let longest = settings.iter().map(|(name, _)| name.len()).max().unwrap_or_default();

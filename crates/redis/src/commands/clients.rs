@@ -1,7 +1,7 @@
 //! `CLIENT`: what clients say about themselves, and can learn of each other.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use hotshard_client::Moment;
 
@@ -22,6 +22,8 @@ pub type Roster = BTreeMap<u32, Client>;
 
 pub struct Client {
     address: Option<SocketAddr>,
+    /// The address of this host that it dialled.
+    pub(super) local: Option<IpAddr>,
     since: Moment,
     pub(super) protocol: Protocol,
     pub(super) name: String,
@@ -30,13 +32,13 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(address: Option<SocketAddr>, since: Moment) -> Self {
+    pub fn new(address: Option<SocketAddr>, local: Option<IpAddr>, since: Moment) -> Self {
         let (protocol, name, library, library_version) = Default::default();
-        Self { address, since, protocol, name, library, library_version }
+        Self { address, local, since, protocol, name, library, library_version }
     }
 
     pub(super) fn forget_names(&mut self) {
-        *self = Self::new(self.address, self.since);
+        *self = Self::new(self.address, self.local, self.since);
     }
 
     fn line(&self, id: u32, now: Moment) -> String {

@@ -2,6 +2,7 @@
 
 mod about;
 mod clients;
+mod cluster;
 mod field_expiry;
 mod hashes;
 mod probes;

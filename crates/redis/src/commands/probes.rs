@@ -5,8 +5,6 @@ use super::{Context, Handled, SYNTAX, bad_subcommand, help, integer, is};
 use crate::replies::View;
 use crate::resp::Words;
 
-pub const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
-
 #[derive(Clone, Copy)]
 pub enum Answer {
     Ok,
@@ -15,7 +13,6 @@ pub enum Answer {
     EmptyMap,
     User,
     Users,
-    NoCluster,
 }
 
 /// Subcommands, each with its answer and the most arguments that it takes.
@@ -35,14 +32,6 @@ pub const LATENCY: &Probes = &[
     ("history", Answer::EmptyList, 1),
     ("histogram", Answer::EmptyMap, ANY),
     ("reset", Answer::Zero, ANY),
-];
-pub const CLUSTER: &Probes = &[
-    ("info", Answer::NoCluster, 0),
-    ("nodes", Answer::NoCluster, 0),
-    ("slots", Answer::NoCluster, 0),
-    ("shards", Answer::NoCluster, 0),
-    ("myid", Answer::NoCluster, 0),
-    ("keyslot", Answer::NoCluster, 1),
 ];
 
 pub fn answer(context: &mut Context<'_>, words: Words<'_>, probes: &Probes) -> Handled {
@@ -66,7 +55,6 @@ pub fn answer(context: &mut Context<'_>, words: Words<'_>, probes: &Probes) -> H
             out.array(1);
             out.bulk("default");
         }
-        Answer::NoCluster => out.error(NO_CLUSTER),
     })
 }
 

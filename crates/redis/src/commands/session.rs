@@ -116,14 +116,14 @@ pub fn hello(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 }
 
 fn greet(context: &mut Context<'_>) -> Handled {
-    let id = context.session.id;
+    let (id, mode) = (context.session.id, context.server.facts.mode());
     context.answer(|out| {
         out.map(7);
         ["server", "hotshard", "version", REDIS_VERSION, "proto"].iter().for_each(|w| out.bulk(w));
         out.integer(out.protocol as u8);
         out.bulk("id");
         out.integer(id);
-        ["mode", "standalone", "role", "master", "modules"].iter().for_each(|w| out.bulk(w));
+        ["mode", mode, "role", "master", "modules"].iter().for_each(|w| out.bulk(w));
         out.array(0);
     })
 }

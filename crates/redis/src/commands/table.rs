@@ -1,7 +1,7 @@
 //! Every command, with what dispatch and `COMMAND` need to know of it.
 
 use super::{
-    Context, Handled, Time, about, clients, field_expiry, hashes, probes, reads, session,
+    Context, Handled, Time, about, clients, cluster, field_expiry, hashes, probes, reads, session,
     transaction, writes,
 };
 use crate::replies::{HashView, Shape, View};
@@ -133,13 +133,13 @@ pub static COMMANDS: &[Command] = {
         row("readonly", 1, Connection, NONE, |c, _| c.ok()),
         row("readwrite", 1, Connection, NONE, |c, _| c.ok()),
         row("unwatch", 1, Connection, NONE, |c, _| c.ok()),
-        row("asking", 1, Connection, NONE, |_, _| Err(probes::NO_CLUSTER.into())),
+        row("asking", 1, Connection, NONE, cluster::asking),
         row("role", 1, Connection, NONE, probes::role),
         row("wait", 3, Connection, NONE, probes::wait),
         row("memory", -2, Read, NONE, probes::memory),
         row("object", -2, Read, NONE, probes::object),
         row("acl", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::ACL)),
-        row("cluster", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::CLUSTER)),
+        row("cluster", -2, Connection, NONE, cluster::cluster),
         row("commandlog", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::COMMANDLOG)),
         row("function", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::FUNCTION)),
         row("latency", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::LATENCY)),

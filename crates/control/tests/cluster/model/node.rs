@@ -68,8 +68,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(nth: usize, index_budget: u64) -> Self {
-        let applicant =
-            Applicant { nonce: (nth as u64) << 32, address: format!("node-{nth}"), index_budget };
+        let applicant = Applicant {
+            nonce: (nth as u64) << 32,
+            redis_address: None,
+            address: format!("node-{nth}"),
+            index_budget,
+        };
         Self { applicant: Some(applicant), running: true, slowness: 1.0, nth, ..Self::default() }
     }
 

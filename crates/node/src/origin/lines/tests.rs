@@ -41,7 +41,8 @@ impl Rig {
         row.placement.steward = STEWARD.incarnation;
         ctx.map.shards.push(row);
         ctx.map.settings.shards = 2;
-        let applicant = Applicant { nonce: 0, address: String::new(), index_budget: 1 };
+        let applicant =
+            Applicant { nonce: 0, redis_address: None, address: String::new(), index_budget: 1 };
         let (seat, state, trim) = (STEWARD.seat, MemberState::Active, BatchNumber(0));
         let member = Member { applicant, seat, state, trim, allocations: 0, rack: None };
         ctx.map.members.insert(STEWARD.incarnation, member);

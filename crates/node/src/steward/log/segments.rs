@@ -490,8 +490,10 @@ mod tests {
             ctx.map.servers.insert(id, row);
         }
         let (address, seat, trim, allocations, rack) = Default::default();
-        let (applicant, state) =
-            (Applicant { nonce: 0, address, index_budget: 1 }, MemberState::Active);
+        let (applicant, state) = (
+            Applicant { nonce: 0, redis_address: None, address, index_budget: 1 },
+            MemberState::Active,
+        );
         ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations, rack });
         for round in 0..4 {
             segments.stale = true;

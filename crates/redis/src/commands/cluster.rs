@@ -1,0 +1,156 @@
+//! `CLUSTER`, as a Valkey Cluster of one shard would answer it. This node is the primary of every slot, and the
+//! other nodes pass for its replicas. Each of those says the same of itself, so a client that loses this node and
+//! asks another finds a new primary there.
+
+use std::fmt::Write;
+
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Context, Handled, bad_subcommand, help, lowercase, quoted};
+use crate::neighbours::Endpoint;
+use crate::resp::{Encoder, Words};
+
+const SLOTS: u16 = 1 << 14;
+const SUBCOMMANDS: &[&str] = &[
+    "info",
+    "keyslot",
+    "myid",
+    "myshardid",
+    "nodes",
+    "replicas",
+    "shards",
+    "slaves",
+    "slots",
+    "help",
+];
+
+/// `CLUSTER subcommand...`
+pub fn cluster(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let subcommand = lowercase(&words[1]);
+    if !SUBCOMMANDS.contains(&subcommand.as_str()) {
+        return Err(bad_subcommand(words, SUBCOMMANDS));
+    }
+    require_emulation(context)?;
+    let nodes = nodes(context);
+    match (subcommand.as_str(), words.len()) {
+        ("slots", 2) => context.answer(|out| slots(&nodes, out)),
+        ("shards", 2) => context.answer(|out| shards(&nodes, out)),
+        ("info", 2) => context.answer(|out| out.text(&info(nodes.len()))),
+        ("myid", 2) => context.answer(|out| out.bulk(id_of(&nodes[0]))),
+        ("myshardid", 2) => context.answer(|out| out.bulk(format!("{:040x}", 1))),
+        ("keyslot", 3) => context.answer(|out| out.integer(slot_of(&words[2]))),
+        ("nodes", 2) => {
+            let text = String::from_iter((0..nodes.len()).map(|nth| line(&nodes, nth) + "\n"));
+            context.answer(|out| out.text(&text))
+        }
+        ("replicas" | "slaves", 3) => {
+            match nodes.iter().position(|node| id_of(node).as_bytes() == &words[2]) {
+                None => Err(format!("ERR Unknown node {}", quoted(&words[2])).into()),
+                Some(1..) => Err("ERR The specified node is not a master".into()),
+                Some(0) => context.answer(|out| {
+                    out.array(nodes.len() - 1);
+                    (1..nodes.len()).for_each(|nth| out.bulk(line(&nodes, nth)));
+                }),
+            }
+        }
+        ("help", 2) => help(context, SUBCOMMANDS),
+        _ => Err(bad_subcommand(words, SUBCOMMANDS)),
+    }
+}
+
+/// `ASKING`
+pub fn asking(context: &mut Context<'_>, _: Words<'_>) -> Handled {
+    require_emulation(context)?;
+    context.ok()
+}
+
+fn require_emulation(context: &Context<'_>) -> Handled {
+    match context.server.facts.emulates_cluster {
+        true => Ok(()),
+        false => Err("ERR This instance has cluster support disabled".into()),
+    }
+}
+
+/// This node, and then the others.
+fn nodes(context: &mut Context<'_>) -> Vec<Endpoint> {
+    let facts = context.server.facts;
+    let dialled =
+        context.client().local.map_or("127.0.0.1".into(), |it| it.to_canonical().to_string());
+    let own = facts.advertised.clone().unwrap_or(Endpoint { host: dialled, port: facts.port });
+    let others = (context.server.neighbours)().into_iter().filter(|other| *other != own);
+    [own.clone()].into_iter().chain(others).collect()
+}
+
+fn id_of(Endpoint { host, port }: &Endpoint) -> String {
+    format!("{:032x}{port:08x}", xxh3_128(format!("{host}:{port}").as_bytes()))
+}
+
+/// Only what is between the first braces counts, unless that is empty.
+fn slot_of(key: &[u8]) -> u16 {
+    let after = key.iter().position(|&byte| byte == b'{').map(|at| &key[at + 1..]);
+    let tag = after.and_then(|rest| Some(&rest[..rest.iter().position(|&byte| byte == b'}')?]));
+    crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(key))
+        % SLOTS
+}
+
+fn slots(nodes: &[Endpoint], out: &mut Encoder<'_>) {
+    out.array(1);
+    out.array(2 + nodes.len());
+    out.integer(0);
+    out.integer(SLOTS - 1);
+    for node in nodes {
+        out.array(4);
+        out.bulk(&node.host);
+        out.integer(node.port);
+        out.bulk(id_of(node));
+        out.map(0);
+    }
+}
+
+fn shards(nodes: &[Endpoint], out: &mut Encoder<'_>) {
+    out.array(1);
+    out.map(2);
+    out.bulk("slots");
+    out.array(2);
+    out.integer(0);
+    out.integer(SLOTS - 1);
+    out.bulk("nodes");
+    out.array(nodes.len());
+    for (nth, node) in nodes.iter().enumerate() {
+        let role = if nth == 0 { "master" } else { "replica" };
+        out.map(7);
+        ["id", &id_of(node), "port"].iter().for_each(|word| out.bulk(word));
+        out.integer(node.port);
+        ["ip", &node.host, "endpoint", &node.host, "role", role]
+            .iter()
+            .for_each(|word| out.bulk(word));
+        out.bulk("replication-offset");
+        out.integer(0);
+        ["health", "online"].iter().for_each(|word| out.bulk(word));
+    }
+}
+
+fn line(nodes: &[Endpoint], nth: usize) -> String {
+    let (id, Endpoint { host, port }) = (id_of(&nodes[nth]), &nodes[nth]);
+    match nth {
+        0 => format!("{id} {host}:{port}@0 myself,master - 0 0 1 connected 0-{}", SLOTS - 1),
+        _ => format!("{id} {host}:{port}@0 slave {} 0 0 1 connected", id_of(&nodes[0])),
+    }
+}
+
+fn info(nodes: usize) -> String {
+    let counts = [
+        ("slots_assigned", SLOTS.into()),
+        ("slots_ok", SLOTS.into()),
+        ("slots_pfail", 0),
+        ("slots_fail", 0),
+        ("known_nodes", nodes),
+        ("size", 1),
+        ("current_epoch", 1),
+        ("my_epoch", 1),
+    ];
+    counts.iter().fold("cluster_state:ok\r\n".to_owned(), |mut text, (name, count)| {
+        _ = write!(text, "cluster_{name}:{count}\r\n");
+        text
+    })
+}
