@@ -1,4 +1,4 @@
-//! The request to stop.
+//! The requests to stop, and to read credentials again.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,15 +17,21 @@ pub struct Stop(Arc<AtomicBool>);
 
 impl Stop {
     pub fn on_signal() -> Result<Self> {
+        let stop = Self::on_interrupt()?;
+        if !ignores_hangups() {
+            flag::register(SIGHUP, stop.flag())?;
+        }
+        Ok(stop)
+    }
+
+    /// For a server, to which SIGHUP means something else.
+    pub fn on_interrupt() -> Result<Self> {
         let requested = Arc::new(AtomicBool::new(false));
         let signalled = Arc::new(AtomicBool::new(false));
         for signal in [SIGINT, SIGTERM] {
             flag::register_conditional_default(signal, signalled.clone())?;
             flag::register(signal, signalled.clone())?;
             flag::register(signal, requested.clone())?;
-        }
-        if !ignores_hangups() {
-            flag::register(SIGHUP, requested.clone())?;
         }
         Ok(Self(requested))
     }
@@ -51,6 +57,22 @@ impl Stop {
         while !self.is_requested() && !ended() {
             thread::sleep(POLL);
         }
+    }
+}
+
+/// Turns SIGHUP into a request to read credentials again.
+pub struct Reload(Arc<AtomicBool>);
+
+impl Reload {
+    pub fn on_hangup() -> Result<Self> {
+        let requested = Arc::new(AtomicBool::new(false));
+        flag::register(SIGHUP, requested.clone())?;
+        Ok(Self(requested))
+    }
+
+    /// Whether a request has come since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::Relaxed)
     }
 }
 

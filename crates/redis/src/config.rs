@@ -8,10 +8,10 @@ use std::{env, fmt, fs, io};
 
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use subtle::ConstantTimeEq;
 
+use crate::acl::{DEFAULT, Users};
 use crate::limits::STRANGER_BYTES;
-use crate::neighbours::Endpoint;
+use crate::standby::Endpoint;
 
 /// Where the front end listens, and whom it lets in.
 #[derive(Clone, Debug)]
@@ -23,6 +23,8 @@ pub struct Config {
     /// What clients must send with `AUTH` or `HELLO`, on both sockets. A cluster that has a secret
     /// needs one, or any user of this host could get past the secret.
     pub password: Option<Password>,
+    /// Users with passwords and rights of their own. If they include `default`, `password` has no effect.
+    pub users: Option<Users>,
     /// With this, the TCP address speaks only TLS.
     pub tls: Option<Tls>,
     /// The most connections at once. Half of the process's open-file limit is the most that counts,
@@ -46,6 +48,7 @@ impl Config {
             listen,
             unix_socket: None,
             password: None,
+            users: None,
             tls: None,
             max_clients: Self::MAX_CLIENTS,
             emulate_cluster: false,
@@ -69,13 +72,19 @@ impl Config {
     /// Whether it keeps out all whom the cluster keeps out. [`serve`](crate::serve) checks this too.
     pub fn check(&self, cluster_has_secret: bool) -> Result<(), ServeError> {
         self.advertised()?;
-        match self.password {
-            None if cluster_has_secret => Err(ServeError::Unguarded),
-            None if !self.listen.ip().to_canonical().is_loopback() => {
-                Err(ServeError::Exposed(self.listen))
+        let is_exposed = !self.listen.ip().to_canonical().is_loopback();
+        match self.all_users().unguarded() {
+            Some(name) if (cluster_has_secret || is_exposed) && self.users.is_some() => {
+                Err(ServeError::OpenUser(name.into()))
             }
+            Some(DEFAULT) if cluster_has_secret => Err(ServeError::Unguarded),
+            Some(DEFAULT) if is_exposed => Err(ServeError::Exposed(self.listen)),
             _ => Ok(()),
         }
+    }
+
+    pub(crate) fn all_users(&self) -> Users {
+        Users::of_port(self.users.as_ref(), self.password.as_ref())
     }
 }
 
@@ -95,6 +104,13 @@ pub enum ServeError {
         variable = Password::VARIABLE
     )]
     Unguarded,
+    #[error(
+        "the user {0:?} needs no password, but this port is open to other hosts or the cluster has a \
+         secret: give that user a password, or switch it off"
+    )]
+    OpenUser(String),
+    #[error("cannot use the ACL file {path:?}: {why}")]
+    AclFile { path: PathBuf, why: String },
     #[error("cannot read the Redis password from {path:?}: {error}")]
     PasswordFile { path: PathBuf, error: io::Error },
     #[error("the Redis password must be 1 to {STRANGER_BYTES} bytes long")]
@@ -137,8 +153,8 @@ impl Password {
         Self::new(fs::read(path).map_err(unreadable)?).map(Some)
     }
 
-    pub(crate) fn matches(&self, guess: &[u8]) -> bool {
-        self.0.ct_eq(guess).into()
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
     }
 }
 

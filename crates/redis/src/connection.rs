@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hotshard_client::{Account, Done, Job, Moment, REQUEST_LIMIT};
 
+use crate::acl::Users;
 use crate::backend::Backend;
 use crate::backlog::{Backlog, Received};
 use crate::budget::{Budget, Share};
@@ -154,6 +155,10 @@ impl Connection {
         self.session.ending = true;
     }
 
+    pub fn follow_users(&mut self, users: &Users) {
+        self.session.follow(users);
+    }
+
     /// The node has stood still for this long, in or after the turn that began at `since`.
     /// If its host `was_frozen` too, no socket took anything meanwhile.
     pub fn woke(&mut self, pause: Duration, was_frozen: bool, since: Moment, now: Moment) {
@@ -273,7 +278,7 @@ impl Connection {
     /// Why the client has to go although there is room for it, if it does.
     pub fn overdue(&mut self, is_stopping: bool, now: Moment) -> Option<&'static str> {
         self.review_backlog(now);
-        if !self.session.stranger {
+        if !self.session.is_stranger() {
             self.trusted_at = now;
         }
         // One that a stop has cut off has had its time, and gets no more for its last reply.
@@ -326,7 +331,7 @@ impl Connection {
     pub fn claim_room(&mut self, room: &mut usize, now: Moment) -> bool {
         let is_stuck = self.readable
             && !self.exhausted
-            && !self.session.stranger
+            && !self.session.is_stranger()
             && self.backed_up
             && self.delivery.stalled_for(now) >= STUCK;
         self.read_ahead = if is_stuck { std::mem::take(room) } else { 0 };
@@ -420,7 +425,7 @@ impl Connection {
 
     fn can_buffer_replies(&self, budget: &Budget) -> bool {
         let most = budget.free().clamp(LEAST_SHARE, MAX_UNREAD);
-        self.replies.held() < if self.session.stranger { STRANGER_BYTES } else { most }
+        self.replies.held() < if self.session.is_stranger() { STRANGER_BYTES } else { most }
     }
 
     fn can_collect(&self, budget: &Budget) -> bool {
@@ -477,15 +482,15 @@ impl Connection {
         let Shared { backend, facts, stats, spares, budget, census, roster } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
         let (memory, mut slice) = (&|| backend.memory(), Slice::default());
-        let neighbours = &|| backend.neighbours();
+        let standby = &|| backend.standby();
         for _ in 0..TURN_COMMANDS {
             self.is_costly |= slice.is_spent;
             if !self.wants_commands(budget) || self.replies.held() > enough || slice.is_spent {
                 return;
             }
-            let parsed = self.parser.parse(self.input.unread(), self.session.stranger);
+            let parsed = self.parser.parse(self.input.unread(), self.session.is_stranger());
             let Self { session, schedule, replies, .. } = self;
-            let server = Server { stats, facts, census, roster, memory, neighbours };
+            let server = Server { stats, facts, census, roster, memory, standby };
             let mut context =
                 Context { session, schedule, replies, spares, server, wall, now, deadlines };
             let length = match parsed {

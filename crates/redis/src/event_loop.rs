@@ -14,6 +14,7 @@ use foldhash::HashMap;
 use hotshard_client::{Done, Moment};
 use mio::{Events, Poll, Token};
 
+use crate::acl::Users;
 use crate::backend::Backend;
 use crate::backlog::{QUIET, resending};
 use crate::commands::Client;
@@ -45,6 +46,13 @@ const TURN_BULK: usize = 2 << 20;
 pub struct Mailbox {
     pub stop: AtomicBool,
     pub stats: Mutex<Stats>,
+    pub credentials: Mutex<Option<Credentials>>,
+}
+
+/// What can change while the port is open.
+pub struct Credentials {
+    pub users: Users,
+    pub tls: Option<Arc<rustls::ServerConfig>>,
 }
 
 pub struct EventLoop<B> {
@@ -116,6 +124,11 @@ impl<B: Backend> EventLoop<B> {
             }
             if self.listener.is_some() && self.mailbox.stop.load(Ordering::Relaxed) {
                 self.wind_up();
+            }
+            if let Some(credentials) =
+                self.mailbox.credentials.try_lock().ok().and_then(|mut it| it.take())
+            {
+                self.change_credentials(credentials);
             }
             self.accept(now);
             self.surplus.serve(now);
@@ -278,12 +291,22 @@ impl<B: Backend> EventLoop<B> {
         Ok(())
     }
 
+    fn change_credentials(&mut self, Credentials { users, tls }: Credentials) {
+        if let Some(listener) = &mut self.listener {
+            listener.tls = tls;
+        }
+        self.tell_all(|connection| connection.follow_users(&users));
+        self.shared.facts.users = users;
+    }
+
     fn wind_up(&mut self) {
         self.listener = None;
-        for id in self.connections.keys().copied().collect::<Vec<_>>() {
-            if let Some(connection) = self.list(id) {
-                connection.wind_up();
-            }
+        self.tell_all(Connection::wind_up);
+    }
+
+    fn tell_all(&mut self, news: impl Fn(&mut Connection)) {
+        for id in Vec::from_iter(self.connections.keys().copied()) {
+            self.list(id).map(&news);
         }
     }
 

@@ -15,6 +15,7 @@
 //! # Ok(()) }
 //! ```
 
+mod acl;
 mod backend;
 mod backlog;
 mod budget;
@@ -28,17 +29,18 @@ mod event_loop;
 mod input;
 mod limits;
 mod listener;
-mod neighbours;
 mod replies;
 mod resp;
 mod schedule;
 mod server;
 mod slice;
+mod standby;
 mod stats;
 mod stream;
 mod surplus;
 mod waiting;
 
+pub use acl::Users;
 pub use config::{Config, Password, ServeError, Tls};
 pub use server::{Server, serve};
 pub use stats::Stats;

@@ -23,7 +23,7 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_sec
 
 pub struct Listener {
     tcp: TcpListener,
-    tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<Arc<ServerConfig>>,
     unix: Option<(UnixListener, PathBuf)>,
 }
 

@@ -8,19 +8,23 @@ use std::thread::{self, JoinHandle};
 use hotshard_client::{Store, moment};
 use mio::{Poll, Waker};
 
+use crate::acl::Users;
 use crate::backend::{Backend, Embedded};
 use crate::commands::Facts;
-use crate::config::{Config, ServeError};
+use crate::config::{Config, Password, ServeError, Tls};
 use crate::connection::Shared;
-use crate::event_loop::{EventLoop, LISTENER, Mailbox, WAKER};
+use crate::event_loop::{Credentials, EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::{Listener, open_files};
-use crate::neighbours::Neighbours;
+use crate::standby::Standby;
 use crate::stats::Stats;
 
 /// A running front end. Dropping it shuts it down.
 #[must_use = "dropping the server shuts it down"]
 pub struct Server {
     address: SocketAddr,
+    /// As it began.
+    config: Config,
+    has_secret: bool,
     mailbox: Arc<Mailbox>,
     waker: Arc<Waker>,
     thread: Option<JoinHandle<()>>,
@@ -29,9 +33,12 @@ pub struct Server {
 /// Serves `store` to Redis clients from a thread named `hotshard-redis`. Returns once it listens.
 pub fn serve(store: Store, config: Config) -> Result<Server, ServeError> {
     config.check(store.has_secret())?;
-    let neighbours =
-        config.emulate_cluster.then(|| Neighbours::follow(store.clone())).transpose()?;
-    Server::start(config, |waker| Embedded::new(store, neighbours, move || _ = waker.wake()))
+    let standby = config.emulate_cluster.then(|| Standby::follow(store.clone())).transpose()?;
+    let has_secret = store.has_secret();
+    let mut server =
+        Server::start(config, |waker| Embedded::new(store, standby, move || _ = waker.wake()))?;
+    server.has_secret = has_secret;
+    Ok(server)
 }
 
 impl Server {
@@ -47,7 +54,7 @@ impl Server {
         let facts = Facts {
             emulates_cluster: config.emulate_cluster,
             advertised: config.advertised()?,
-            password: config.password,
+            users: config.all_users(),
             port: address.port(),
             max_clients: config.max_clients.min(open_files() / 2),
             started: moment(),
@@ -64,12 +71,30 @@ impl Server {
                 tracing::error!(%error, "the Redis front end has stopped");
             }
         })?;
-        Ok(Self { address, mailbox, waker, thread: Some(thread) })
+        Ok(Self { address, config, has_secret: false, mailbox, waker, thread: Some(thread) })
     }
 
     /// The TCP address, with the port that the system chose if the configured one was zero.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Changes the password and the users, and reads the certificate and its key again. After an error, nothing has
+    /// changed. Connections stay open and get their users' new rights, unless those users are gone or switched off.
+    pub fn reload(
+        &self,
+        password: Option<Password>,
+        users: Option<Users>,
+    ) -> Result<(), ServeError> {
+        let config = Config { password, users, ..self.config.clone() };
+        config.check(self.has_secret)?;
+        let tls = config.tls.as_ref().map(Tls::load).transpose()?;
+        let credentials = Credentials { users: config.all_users(), tls };
+        *self.mailbox.credentials.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some(credentials);
+        // If the wake-up fails, the next sweep sees them.
+        _ = self.waker.wake();
+        Ok(())
     }
 
     /// The counts as of at most 100 ms ago. Asking never delays a command.

@@ -15,6 +15,8 @@ pub struct Stats {
     pub dropped: u64,
     /// Wrong passwords.
     pub failed_logins: u64,
+    /// Commands that their user may not run.
+    pub denied: u64,
     /// Commands received.
     pub commands: u64,
     /// Commands answered with an error.

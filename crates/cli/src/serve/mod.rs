@@ -20,7 +20,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_appender::non_blocking::ErrorCounter;
 
 use self::logs::{LogFormat, Logs};
-use crate::signals::Stop;
+use crate::signals::{Reload, Stop};
 
 #[derive(clap::Args)]
 pub struct Common {
@@ -52,6 +52,7 @@ pub fn raise_file_limit() {
 struct Process {
     secret: Option<Secret>,
     stop: Stop,
+    reload: Reload,
     metrics: Option<TcpListener>,
     logs: Logs,
 }
@@ -59,15 +60,16 @@ struct Process {
 impl Process {
     /// Whatever can fail comes here, before the process has joined anything.
     fn start(common: &Common) -> Result<Self> {
+        let reload = Reload::on_hangup()?;
         let logs = logs::start(common.log_format)?;
         raise_file_limit();
-        let (secret, stop) = (Secret::load(common.secret_file.as_deref())?, Stop::on_signal()?);
+        let (secret, stop) = (Secret::load(common.secret_file.as_deref())?, Stop::on_interrupt()?);
         let bind = |address| {
             ports::wait_until_free(address, &stop);
             TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
         };
         let metrics = common.metrics.map(bind).transpose()?;
-        Ok(Self { secret, stop, metrics, logs })
+        Ok(Self { secret, stop, reload, metrics, logs })
     }
 
     /// Where to listen, once that is free. By default, other hosts can connect only if the secret

@@ -13,7 +13,7 @@ use hotshard_client::{
 };
 use hotshard_coordinator::admin::Request;
 use hotshard_metrics::{Samples, Subject};
-use hotshard_redis::{Password, Server, Stats, Tls};
+use hotshard_redis::{Password, Server, Stats, Tls, Users};
 use parking_lot::Mutex;
 
 use super::{Common, Process, hand_over, log_stop, ports};
@@ -82,6 +82,9 @@ struct RedisArgs {
     /// The file with the password, which is needed beyond loopback and in a cluster with a secret [default: $HOTSHARD_REDIS_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// Users, with their passwords, commands and keys, in the syntax of Valkey's ACL file
+    #[arg(long, value_name = "FILE")]
+    acl_file: Option<PathBuf>,
     /// A PEM certificate chain. With it, the TCP port speaks only TLS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -101,30 +104,48 @@ struct RedisArgs {
 
 impl RedisArgs {
     /// The port's settings, unless it stays closed.
-    fn config(self, has_secret: bool) -> Result<Option<hotshard_redis::Config>> {
+    fn config(&self, has_secret: bool) -> Result<Option<hotshard_redis::Config>> {
         if self.no_redis {
             return Ok(None);
         }
-        let password = Password::load(self.password_file.as_deref())?;
-        if has_secret && password.is_none() && self.redis.is_none() && self.unix_socket.is_none() {
+        let (password, users) = self.credentials()?;
+        let is_guarded = password.is_some() || users.is_some();
+        if has_secret && !is_guarded && self.redis.is_none() && self.unix_socket.is_none() {
             tracing::warn!(
                 "the Redis port stays closed, because the cluster has a secret and there is no \
                  password: give --password-file to open it, or --no-redis"
             );
             return Ok(None);
         }
-        let tls = self.tls_certificate.zip(self.tls_key);
+        let tls = self.tls_certificate.clone().zip(self.tls_key.clone());
         let config = hotshard_redis::Config {
-            unix_socket: self.unix_socket,
+            unix_socket: self.unix_socket.clone(),
             password,
+            users,
             tls: tls.map(|(certificate, key)| Tls { certificate, key }),
             max_clients: self.max_clients,
             emulate_cluster: self.emulate_cluster,
-            advertise: self.redis_advertise,
+            advertise: self.redis_advertise.clone(),
             ..hotshard_redis::Config::new(self.redis.unwrap_or(REDIS))
         };
         config.check(has_secret)?;
         Ok(Some(config))
+    }
+
+    fn credentials(&self) -> Result<(Option<Password>, Option<Users>)> {
+        let users = self.acl_file.as_deref().map(Users::load).transpose()?;
+        Ok((Password::load(self.password_file.as_deref())?, users))
+    }
+
+    /// Says whether the port has taken what the files now hold.
+    fn reload(&self, server: &Server) -> bool {
+        let result =
+            self.credentials().and_then(|(password, users)| Ok(server.reload(password, users)?));
+        match &result {
+            Ok(()) => tracing::info!("the Redis port has read its credentials again"),
+            Err(error) => tracing::error!(%error, "the Redis port keeps its old credentials"),
+        }
+        result.is_ok()
     }
 }
 
@@ -153,15 +174,21 @@ pub fn run(args: Args) -> Result<()> {
     };
     let store = Store::join(config)?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
-    let redis = Arc::new(Mutex::new(Port { server, stopping: false }));
+    let redis = Arc::new(Mutex::new(Port { server, ..Port::default() }));
     process.serve_metrics(Measured { node: store.metrics(), redis: redis.clone() })?;
     tracing::info!(address = %store.address(), budget = args.memory, "node started");
 
     let redis_runs = || redis.lock().server.as_ref().is_none_or(Server::is_running);
-    process.stop.wait_unless(|| store.wait_left(Duration::ZERO) || !redis_runs());
+    process.stop.wait_unless(|| {
+        if process.reload.take() {
+            let mut port = redis.lock();
+            port.reload_failed = port.server.as_ref().is_some_and(|it| !args.redis.reload(it));
+        }
+        store.wait_left(Duration::ZERO) || !redis_runs()
+    });
     let failed = store.has_failed() || !redis_runs();
     // Commands that have started get their answers while the node is still a member.
-    let port = std::mem::replace(&mut *redis.lock(), Port { server: None, stopping: true });
+    let port = std::mem::replace(&mut *redis.lock(), Port { stopping: true, ..Port::default() });
     thread::scope(|scope| {
         // A client that is slow to read those answers must not hold up the hand-over.
         let (closed, is_closed) = mpsc::channel::<()>();
@@ -209,8 +236,10 @@ fn persist<Life: PartialEq>(
 }
 
 /// The Redis port, if one is open.
+#[derive(Default)]
 struct Port {
     server: Option<Server>,
+    reload_failed: bool,
     stopping: bool,
 }
 
@@ -226,7 +255,11 @@ impl Subject for Measured {
 
     fn measure(&self, samples: &mut Samples) {
         self.node.measure(samples);
-        if let Some(stats) = self.redis.lock().server.as_ref().map(Server::stats) {
+        let port = self.redis.lock();
+        if let Some(stats) = port.server.as_ref().map(Server::stats) {
+            let help =
+                "1 if the last SIGHUP found a bad file, so that the old credentials are in use";
+            samples.gauge("redis_reload_failed", help, f64::from(port.reload_failed));
             measure_redis(&stats, samples);
         }
     }
@@ -244,6 +277,7 @@ fn measure_redis(stats: &Stats, samples: &mut Samples) {
         ("rejected", "Connections turned away because there were too many", stats.rejected),
         ("dropped", "Connections closed as too slow, too large or malformed", stats.dropped),
         ("failed_logins", "Wrong passwords", stats.failed_logins),
+        ("denied", "Commands that their user may not run", stats.denied),
         ("commands", "Commands received", stats.commands),
         ("errors", "Commands answered with an error", stats.errors),
         ("received_bytes", "Bytes read from clients", stats.bytes_in),

@@ -4,8 +4,9 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use hotshard_cluster::{Role, Signal};
-use redis::Commands;
+use redis::AsyncCommands;
 use redis::cluster::{ClusterClient, cluster_pipe};
+use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
 
 use crate::rig::{Rig, script};
 
@@ -15,7 +16,7 @@ fn emulating() -> Rig {
         spec.add_flags(Role::Node, ["--emulate-cluster"]);
     });
     for node in 0..4 {
-        rig.until(|| rig.raw(node).send("CLUSTER INFO\r\n").reply().contains("known_nodes:4"));
+        rig.until(|| rig.raw(node).send("CLUSTER INFO\r\n").reply().contains("known_nodes:2"));
     }
     rig
 }
@@ -68,27 +69,27 @@ fn ioredis() {
 #[test]
 fn redis_rs() -> redis::RedisResult<()> {
     let rig = emulating();
-    let mut client =
-        ClusterClient::new([format!("redis://{}", rig.address(0))])?.get_connection()?;
-    for round in 0..3 {
-        let mut pipeline = cluster_pipe();
-        (0..200).for_each(|n| _ = pipeline.set(format!("key:{n}"), n + round));
-        pipeline.exec(&mut client)?;
-        let found: Vec<Option<u32>> = client.mget(&["key:7", "absent", "key:199"])?;
-        assert_eq!(found, [Some(7 + round), None, Some(199 + round)]);
-        if round < 2 {
-            let info: redis::InfoDict = {
-                let route = redis::cluster_routing::SingleNodeRoutingInfo::RandomPrimary;
-                let routing = redis::cluster_routing::RoutingInfo::SingleNode(route);
-                redis::from_redis_value(
-                    client.route_command(redis::cmd("INFO").arg("server"), routing)?,
-                )?
-            };
+    let client = ClusterClient::new([format!("redis://{}", rig.address(0))])?;
+    let (mut blocking, mut pipeline) = (client.get_connection()?, cluster_pipe());
+    (0..200).for_each(|n| _ = pipeline.set(format!("key:{n}"), n));
+    pipeline.exec(&mut blocking)?;
+    let found: Vec<Option<u32>> =
+        redis::cmd("MGET").arg(&["key:7", "absent", "key:199"]).query(&mut blocking)?;
+    assert_eq!(found, [Some(7), None, Some(199)]);
+
+    // Only the asynchronous client looks for a new primary.
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut client = client.get_async_connection().await?;
+        for round in 1..=2 {
+            let primary = RoutingInfo::SingleNode(SingleNodeRoutingInfo::RandomPrimary);
+            let info =
+                client.route_command(redis::cmd("INFO").arg("server").clone(), primary).await?;
+            let info: redis::InfoDict = redis::from_redis_value(info)?;
             kill(&rig, &info.get::<String>("tcp_port").unwrap());
-            assert_eq!(client.get::<_, u32>("key:7")?, 7 + round);
+            assert_eq!(client.incr::<_, _, u32>("key:7", 1).await?, 7 + round);
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]

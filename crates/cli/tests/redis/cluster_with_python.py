@@ -19,7 +19,7 @@ def with_redis_py(ports: list[int]) -> None:
         assert pipeline.execute()[1::2] == [b"%d" % (n + turn) for n in range(200)]
         assert client.mget_nonatomic("key:7", "absent") == [b"%d" % (7 + turn), None]
         assert client.hincrby("campaign:{1}", "spent", 5) == 5 * (turn + 1)
-        assert client.execute_command("HS.INCRBY", "cap", 1, f"id{turn}") == [1, turn + 1]
+        assert client.execute_command("HS.INCRBY", "cap", 1, f"id{turn}") == turn + 1
         assert len(set(client.scan_iter("key:*"))) == 200 and client.dbsize() == 202
         if turn < 2:
             have_killed(client.get_primaries()[0].port)

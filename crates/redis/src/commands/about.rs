@@ -7,11 +7,11 @@ use hotshard_client::{Glob, Job, Moment};
 
 use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, Roster, bad_subcommand, help, is, lowercase};
+use crate::acl::Users;
 use crate::census::Census;
-use crate::config::Password;
-use crate::neighbours::Endpoint;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
+use crate::standby::Endpoint;
 use crate::stats::Stats;
 
 /// The release of Redis whose behaviour clients should expect. Valkey reports the same.
@@ -44,12 +44,12 @@ pub struct Server<'a> {
     pub roster: &'a mut Roster,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
-    pub neighbours: &'a dyn Fn() -> Vec<Endpoint>,
+    pub standby: &'a dyn Fn() -> Option<Endpoint>,
 }
 
-/// What is true of the server for as long as it runs.
+/// How the server is set up.
 pub struct Facts {
-    pub password: Option<Password>,
+    pub users: Users,
     pub port: u16,
     pub max_clients: usize,
     pub started: Moment,

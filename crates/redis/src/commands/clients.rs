@@ -8,6 +8,7 @@ use hotshard_client::Moment;
 use super::{
     Context, Handled, Refusal, SYNTAX, bad_subcommand, help, integer, is, lowercase, quoted,
 };
+use crate::acl::DEFAULT;
 use crate::resp::{Protocol, Words};
 
 /// The longest name of a client or of its library.
@@ -27,6 +28,7 @@ pub struct Client {
     since: Moment,
     pub(super) protocol: Protocol,
     pub(super) name: String,
+    pub(super) user: String,
     library: String,
     library_version: String,
 }
@@ -34,7 +36,16 @@ pub struct Client {
 impl Client {
     pub fn new(address: Option<SocketAddr>, local: Option<IpAddr>, since: Moment) -> Self {
         let (protocol, name, library, library_version) = Default::default();
-        Self { address, local, since, protocol, name, library, library_version }
+        Self {
+            address,
+            local,
+            since,
+            protocol,
+            name,
+            user: DEFAULT.into(),
+            library,
+            library_version,
+        }
     }
 
     pub(super) fn forget_names(&mut self) {
@@ -42,11 +53,11 @@ impl Client {
     }
 
     fn line(&self, id: u32, now: Moment) -> String {
-        let Self { name, library, library_version, .. } = self;
+        let Self { name, user, library, library_version, .. } = self;
         let address = self.address.map_or("unix:0".into(), |address| address.to_string());
         let (age, resp) = ((now - self.since).as_secs(), self.protocol as u8);
         format!(
-            "id={id} addr={address} name={name} age={age} flags=N db=0 sub=0 psub=0 user=default \
+            "id={id} addr={address} name={name} age={age} flags=N db=0 sub=0 psub=0 user={user} \
              resp={resp} lib-name={library} lib-ver={library_version}\n"
         )
     }

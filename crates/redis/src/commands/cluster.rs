@@ -1,14 +1,14 @@
-//! `CLUSTER`, as a Valkey Cluster of one shard would answer it. This node is the primary of every slot, and the
-//! other nodes pass for its replicas. Each of those says the same of itself, so a client that loses this node and
-//! asks another finds a new primary there.
+//! `CLUSTER`, as a Valkey Cluster of one shard would answer it. This node is the primary of every slot, and its
+//! [standby](crate::standby) passes for a replica. That says the same of itself, so a client that loses this node
+//! finds a new primary there.
 
 use std::fmt::Write;
 
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Context, Handled, bad_subcommand, help, lowercase, quoted};
-use crate::neighbours::Endpoint;
 use crate::resp::{Encoder, Words};
+use crate::standby::Endpoint;
 
 const SLOTS: u16 = 1 << 14;
 const SUBCOMMANDS: &[&str] = &[
@@ -71,13 +71,13 @@ fn require_emulation(context: &Context<'_>) -> Handled {
     }
 }
 
-/// This node, and then the others.
+/// This node, and then its standby.
 fn nodes(context: &mut Context<'_>) -> Vec<Endpoint> {
     let facts = context.server.facts;
     let dialled =
         context.client().local.map_or("127.0.0.1".into(), |it| it.to_canonical().to_string());
     let own = facts.advertised.clone().unwrap_or(Endpoint { host: dialled, port: facts.port });
-    let others = (context.server.neighbours)().into_iter().filter(|other| *other != own);
+    let others = (context.server.standby)().into_iter().filter(|other| *other != own);
     [own.clone()].into_iter().chain(others).collect()
 }
 

@@ -11,6 +11,7 @@ mod session;
 mod table;
 mod times;
 mod transaction;
+mod users;
 mod writes;
 
 use std::borrow::Cow;
@@ -20,9 +21,10 @@ use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, Moment, UnixMillis, Writ
 pub use self::about::{Facts, Server};
 pub use self::clients::{Client, Roster};
 pub use self::session::Session;
-use self::table::{Access, Command};
+use self::table::Command;
 pub use self::times::Time;
 use self::transaction::Transaction;
+use crate::acl::Need;
 use crate::replies::{Replies, Reply, Shape, View, error_text};
 use crate::resp::{self, Encoder, Words};
 use crate::schedule::{Due, Schedule, Spares};
@@ -111,9 +113,7 @@ impl Context<'_> {
             }
             return Err(wrong_arity(command.name));
         }
-        if self.session.stranger && command.access != Access::Anyone {
-            return Err("NOAUTH Authentication required.".into());
-        }
+        self.authorize(command, words)?;
         let mut keys = command.keys(words);
         if keys.len() > MAX_KEYS {
             return Err(Error::TooManyKeys.into());
@@ -182,6 +182,7 @@ impl Context<'_> {
 
     /// The same for a subcommand's key, which the table of commands does not know of.
     fn read_argument(&mut self, key: Words<'_>, view: View) -> Handled {
+        self.authorize_key(&key[0], Need::READ)?;
         if key[0].len() > MAX_KEY { Err(Error::KeyTooLong.into()) } else { self.read(key, view) }
     }
 

@@ -11,15 +11,12 @@ pub enum Answer {
     Zero,
     EmptyList,
     EmptyMap,
-    User,
-    Users,
 }
 
 /// Subcommands, each with its answer and the most arguments that it takes.
 type Probes = [(&'static str, Answer, usize)];
 const ANY: usize = usize::MAX;
 
-pub const ACL: &Probes = &[("whoami", Answer::User, 0), ("users", Answer::Users, 0)];
 pub const MODULE: &Probes = &[("list", Answer::EmptyList, 0)];
 pub const FUNCTION: &Probes = &[("list", Answer::EmptyList, 3)];
 pub const PUBSUB: &Probes = &[("channels", Answer::EmptyList, 1), ("numpat", Answer::Zero, 0)];
@@ -50,11 +47,6 @@ pub fn answer(context: &mut Context<'_>, words: Words<'_>, probes: &Probes) -> H
         Answer::Zero => out.integer(0),
         Answer::EmptyList => out.array(0),
         Answer::EmptyMap => out.map(0),
-        Answer::User => out.bulk("default"),
-        Answer::Users => {
-            out.array(1);
-            out.bulk("default");
-        }
     })
 }
 

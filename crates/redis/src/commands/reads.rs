@@ -97,7 +97,7 @@ pub fn scan(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let cost = pattern.as_deref().map_or(1, Glob::cost);
     let count = count.min((MAX_SCAN_COUNT as usize / cost) as u32);
     context.schedule.scan_or_count(Job::ScanKeys { cursor, count }, context.deadlines.read);
-    context.expect(Shape::Keys(pattern, kinds), 1);
+    context.expect(Shape::Keys(pattern, kinds, context.session.user.clone()), 1);
     Ok(())
 }
 

@@ -1,17 +1,20 @@
 //! A connection's own state, and the commands that change it.
 
+use std::sync::Arc;
+
 use super::about::REDIS_VERSION;
 use super::clients::printable;
 use super::transaction::Transaction;
 use super::{Context, Facts, Handled, SYNTAX, integer, is, quoted, wrong_arity};
+use crate::acl::{DEFAULT, User, Users};
 use crate::resp::{self, Protocol, Words};
 
 /// What a client has said about itself.
 #[derive(Debug, Default)]
 pub struct Session {
     pub protocol: Protocol,
-    /// Whether it has yet to give the password.
-    pub stranger: bool,
+    /// Nobody until it has given a password, unless it needs none.
+    pub(super) user: Option<Arc<User>>,
     /// Whether the connection takes no more commands.
     pub ending: bool,
     /// What it has sent since `MULTI`.
@@ -21,7 +24,22 @@ pub struct Session {
 
 impl Session {
     pub fn new(id: u32, facts: &Facts) -> Self {
-        Self { id, stranger: facts.password.is_some(), ..Self::default() }
+        Self { id, user: facts.users.anonymous().cloned(), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn is_stranger(&self) -> bool {
+        self.user.is_none()
+    }
+
+    /// Takes on its user's new rights, or ends if that user may no longer connect.
+    pub fn follow(&mut self, users: &Users) {
+        let Some(old) = &self.user else { return };
+        let Some(new) = users.get(&old.name) else { return self.end() };
+        if new.rights != old.rights {
+            self.transaction.iter_mut().for_each(Transaction::doom);
+        }
+        self.user = Some(new.clone());
     }
 
     /// Takes no more commands, and drops those that wait for `EXEC`.
@@ -52,12 +70,12 @@ pub fn echo(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 /// `AUTH [user] password`
 pub fn auth(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     match words.len() {
-        2 if context.server.facts.password.is_none() => {
+        2 if context.server.facts.users.anonymous().is_some() => {
             return Err("ERR AUTH <password> called without any password configured for the \
                         default user. Are you sure your configuration is correct?"
                 .into());
         }
-        2 => log_in(context, b"default", &words[1])?,
+        2 => log_in(context, DEFAULT.as_bytes(), &words[1])?,
         3 => log_in(context, &words[1], &words[2])?,
         _ => return Err(SYNTAX),
     }
@@ -65,13 +83,11 @@ pub fn auth(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 }
 
 fn log_in(context: &mut Context<'_>, user: &[u8], guess: &[u8]) -> Handled {
-    let known =
-        context.server.facts.password.as_ref().is_none_or(|password| password.matches(guess));
-    if !known || user != b"default" {
+    let Some(user) = context.server.facts.users.log_in(user, guess) else {
         context.server.stats.failed_logins += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
-    }
-    context.session.stranger = false;
+    };
+    (context.session.user, context.client().user) = (Some(user.clone()), user.name.clone());
     Ok(())
 }
 
@@ -100,7 +116,7 @@ pub fn hello(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     if let Some((user, password)) = login {
         log_in(context, user, password)?;
     }
-    if context.session.stranger {
+    if context.session.is_stranger() {
         return Err(
             "NOAUTH HELLO must be called with the client already authenticated, otherwise \
                     the HELLO <proto> AUTH <user> <pass> option can be used to authenticate the \

@@ -2,7 +2,7 @@
 
 use super::{
     Context, Handled, Time, about, clients, cluster, field_expiry, hashes, probes, reads, session,
-    transaction, writes,
+    transaction, users, writes,
 };
 use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
@@ -138,7 +138,7 @@ pub static COMMANDS: &[Command] = {
         row("wait", 3, Connection, NONE, probes::wait),
         row("memory", -2, Read, NONE, probes::memory),
         row("object", -2, Read, NONE, probes::object),
-        row("acl", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::ACL)),
+        row("acl", -2, Connection, NONE, users::acl),
         row("cluster", -2, Connection, NONE, cluster::cluster),
         row("commandlog", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::COMMANDLOG)),
         row("function", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::FUNCTION)),

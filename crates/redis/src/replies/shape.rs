@@ -1,10 +1,13 @@
 //! What each kind of reply makes of one result.
 
+use std::sync::Arc;
+
 use hotshard_client::{
     Content, Error, Fields, Glob, Kind, MAX_KEY, Outcome, Outline, Page, Retimed, UnixMillis, Write,
 };
 
 use super::{Failure, HashView, Names, Reply, error_code};
+use crate::acl::{Need, User};
 use crate::commands::Time;
 use crate::resp::Encoder;
 use crate::schedule::Found;
@@ -41,7 +44,8 @@ pub enum Shape {
     /// the bytes that they hold.
     Transaction(Vec<Reply>, usize),
     /// The keys of a page that match the pattern and hold one of these kinds.
-    Keys(Option<Vec<u8>>, &'static [Kind]),
+    /// It leaves out the keys that this user may not read.
+    Keys(Option<Vec<u8>>, &'static [Kind], Option<Arc<User>>),
     Size,
     /// This text, and then the number of keys, or if the count fails the other text or an error.
     Info(String, Option<String>),
@@ -71,7 +75,7 @@ impl Shape {
     #[inline]
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Ready(bytes) | Self::Keys(Some(bytes), _) => bytes.len(),
+            Self::Ready(bytes) | Self::Keys(Some(bytes), ..) => bytes.len(),
             Self::Read(View::Hash(view)) => view.bytes(),
             Self::Fields(names) => names.bytes(),
             Self::Transaction(_, bytes) => *bytes,
@@ -115,9 +119,14 @@ impl Shape {
     }
 
     pub(super) fn page_part(&self, page: &Page, out: &mut Encoder<'_>) {
-        let Self::Keys(pattern, kinds) = self else { unreachable!("only a scan gives a page") };
+        let Self::Keys(pattern, kinds, Some(user)) = self else {
+            unreachable!("only a scan gives a page")
+        };
         let glob = Glob::new(pattern.as_deref().unwrap_or(b"*"), MAX_KEY);
-        let matches = |key: &&Vec<u8>| glob.as_ref().is_some_and(|glob| glob.matches(key));
+        let matches = |key: &&Vec<u8>| {
+            glob.as_ref().is_some_and(|glob| glob.matches(key))
+                && user.rights.allows(key, Need::READ)
+        };
         let of_kind = page.entries.iter().filter(|entry| kinds.contains(&entry.kind));
         let keys: Vec<_> = of_kind.map(|entry| &entry.key).filter(matches).collect();
         out.array(2);

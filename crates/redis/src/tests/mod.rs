@@ -15,3 +15,4 @@ mod pauses;
 mod sockets;
 mod stalls;
 mod stopping;
+mod users;

@@ -1,4 +1,6 @@
-//! The Redis ports of the other nodes, which cluster clients turn to when this one is gone.
+//! The Redis port of one other node, which cluster clients turn to when this one is gone.
+//!
+//! Each node claims every slot, and valkey-glide refuses to choose among three that disagree. So only one is named.
 
 use std::io;
 use std::net::IpAddr;
@@ -44,16 +46,16 @@ fn reachable(own: &str, node: &str, redis: &str) -> Option<Endpoint> {
 }
 
 /// Follows the map from a thread of its own, since a look at that waits for the node.
-pub struct Neighbours {
-    known: Arc<Mutex<Vec<Endpoint>>>,
+pub struct Standby {
+    known: Arc<Mutex<Option<Endpoint>>>,
     follower: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
-impl Neighbours {
+impl Standby {
     pub fn follow(store: Store) -> io::Result<Self> {
-        let (known, (stop, stopped)) = (Arc::<Mutex<Vec<Endpoint>>>::default(), mpsc::channel());
+        let (known, (stop, stopped)) = (Arc::<Mutex<Option<Endpoint>>>::default(), mpsc::channel());
         let shown = known.clone();
-        let thread = thread::Builder::new().name("hotshard-peers".into()).spawn(move || {
+        let thread = thread::Builder::new().name("hotshard-standby".into()).spawn(move || {
             loop {
                 if let Some(found) = look(&store) {
                     *shown.lock().unwrap_or_else(PoisonError::into_inner) = found;
@@ -66,24 +68,30 @@ impl Neighbours {
         Ok(Self { known, follower: Some((stop, thread)) })
     }
 
-    pub fn list(&self) -> Vec<Endpoint> {
+    pub fn get(&self) -> Option<Endpoint> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
-/// Nothing while this node is no member, so that its clients still hear of the last that it knew.
-fn look(store: &Store) -> Option<Vec<Endpoint>> {
+/// Nothing while this node is no member, so that its clients still hear of the last one.
+fn look(store: &Store) -> Option<Option<Endpoint>> {
     let members = store.with_map(|map| map.members.clone())?;
-    let own = &members.get(&store.status().incarnation?)?.applicant;
-    let others =
-        members.values().filter(|it| it.is_active() && it.applicant.address != own.address);
-    let ports = others.filter_map(|it| {
-        reachable(&own.address, &it.applicant.address, it.applicant.redis_address.as_ref()?)
+    let me = store.status().incarnation?;
+    let own = members.get(&me)?;
+    let host = |address: &str| Endpoint::parse(address).map(|it| it.host);
+    let others = members
+        .iter()
+        .filter(|it| it.1.is_active() && it.1.applicant.address != own.applicant.address);
+    let ranked = others.filter_map(|(&id, other)| {
+        let (here, there) = (&own.applicant.address, &other.applicant.address);
+        let endpoint = reachable(here, there, other.applicant.redis_address.as_ref()?)?;
+        // The next in a ring, so that each node stands by for few, and unlikely to fail with this one.
+        Some(((other.rack == own.rack, host(here) == host(there), id < me, id), endpoint))
     });
-    Some(ports.collect())
+    Some(ranked.min_by_key(|it| it.0).map(|it| it.1))
 }
 
-impl Drop for Neighbours {
+impl Drop for Standby {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.follower.take() {
             drop(stop);
