@@ -20,6 +20,13 @@ groups:
           summary: "{{ $value }} segments and tables are short of a replica, and their number is not falling."
           action: One more failure would lose data. Stop no memory server, and add one if the pool is short of room.
 
+      - alert: HotshardReloadFailed
+        expr: hotshard_redis_reload_failed > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} still uses its old credentials, and would not start with the new ones."
+          action: Mend the file that its log names, and send SIGHUP again.
+
       - alert: HotshardCannotLoseAServer
         expr: hotshard_cluster_room_after_loss_bytes < 0
         for: 5m

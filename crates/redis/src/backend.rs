@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_client::{Done, Job, Moment, Pipeline, Store, UnixMillis, boot_nanos};
 
 use crate::driving::Driving;
-use crate::standby::{Endpoint, Standby};
+use crate::standbys::{Endpoint, Standbys};
 
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
 pub trait Backend {
@@ -30,9 +30,9 @@ pub trait Backend {
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
-    /// The Redis port that cluster clients are to turn to when this one is gone.
-    fn standby(&self) -> Option<Endpoint> {
-        None
+    /// The Redis ports that cluster clients are to turn to when this one is gone.
+    fn standbys(&self) -> Vec<Endpoint> {
+        Vec::new()
     }
 }
 
@@ -46,13 +46,13 @@ pub struct Embedded {
     driving: Driving,
     unflushed: usize,
     began: (Moment, Awake),
-    standby: Option<Standby>,
+    standbys: Option<Standbys>,
 }
 
 impl Embedded {
     pub fn new(
         store: Store,
-        standby: Option<Standby>,
+        standbys: Option<Standbys>,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -60,7 +60,7 @@ impl Embedded {
             store,
             driving: Driving::new(std::thread::available_parallelism().map_or(2, usize::from)),
             unflushed: 0,
-            standby,
+            standbys,
             began: (hotshard_client::moment(), Awake::now()),
         }
     }
@@ -118,7 +118,7 @@ impl Backend for Embedded {
         status.index_bytes + status.cache_bytes + status.copy_bytes
     }
 
-    fn standby(&self) -> Option<Endpoint> {
-        self.standby.as_ref().and_then(Standby::get)
+    fn standbys(&self) -> Vec<Endpoint> {
+        self.standbys.as_ref().map(Standbys::get).unwrap_or_default()
     }
 }

@@ -11,7 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::acl::{DEFAULT, Users};
 use crate::limits::STRANGER_BYTES;
-use crate::standby::Endpoint;
+use crate::standbys::Endpoint;
 
 /// Where the front end listens, and whom it lets in.
 #[derive(Clone, Debug)]

@@ -482,7 +482,7 @@ impl Connection {
         let Shared { backend, facts, stats, spares, budget, census, roster } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
         let (memory, mut slice) = (&|| backend.memory(), Slice::default());
-        let standby = &|| backend.standby();
+        let standbys = &|| backend.standbys();
         for _ in 0..TURN_COMMANDS {
             self.is_costly |= slice.is_spent;
             if !self.wants_commands(budget) || self.replies.held() > enough || slice.is_spent {
@@ -490,7 +490,7 @@ impl Connection {
             }
             let parsed = self.parser.parse(self.input.unread(), self.session.is_stranger());
             let Self { session, schedule, replies, .. } = self;
-            let server = Server { stats, facts, census, roster, memory, standby };
+            let server = Server { stats, facts, census, roster, memory, standbys };
             let mut context =
                 Context { session, schedule, replies, spares, server, wall, now, deadlines };
             let length = match parsed {

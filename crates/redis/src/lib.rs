@@ -34,7 +34,7 @@ mod resp;
 mod schedule;
 mod server;
 mod slice;
-mod standby;
+mod standbys;
 mod stats;
 mod stream;
 mod surplus;

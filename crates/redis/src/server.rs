@@ -15,7 +15,7 @@ use crate::config::{Config, Password, ServeError, Tls};
 use crate::connection::Shared;
 use crate::event_loop::{Credentials, EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::{Listener, open_files};
-use crate::standby::Standby;
+use crate::standbys::Standbys;
 use crate::stats::Stats;
 
 /// A running front end. Dropping it shuts it down.
@@ -33,10 +33,10 @@ pub struct Server {
 /// Serves `store` to Redis clients from a thread named `hotshard-redis`. Returns once it listens.
 pub fn serve(store: Store, config: Config) -> Result<Server, ServeError> {
     config.check(store.has_secret())?;
-    let standby = config.emulate_cluster.then(|| Standby::follow(store.clone())).transpose()?;
+    let standbys = config.emulate_cluster.then(|| Standbys::follow(store.clone())).transpose()?;
     let has_secret = store.has_secret();
     let mut server =
-        Server::start(config, |waker| Embedded::new(store, standby, move || _ = waker.wake()))?;
+        Server::start(config, |waker| Embedded::new(store, standbys, move || _ = waker.wake()))?;
     server.has_secret = has_secret;
     Ok(server)
 }

@@ -14,3 +14,5 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [lone-commands](lone-commands.md) | 2027-01-08 | The wake-ups that a client who waits for each reply paid for. |
 | [slow-clients](slow-clients.md) | 2027-01-08 | When a slow client is closed, how it is told, and what probes are answered. |
 | [reads-in-line](reads-in-line.md) | 2027-01-08 | Why a pipeline that read and wrote one key took a round trip for each command. |
+| [cluster-clients](cluster-clients.md) | 2027-01-10 | What a node tells cluster clients, so that they outlive it. |
+| [users](users.md) | 2027-01-10 | Where the users of the Redis port differ from those of Valkey. |

@@ -2,12 +2,11 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use hotshard_cluster::{Role, Signal};
 use redis::Commands;
-use rustix::process::{Pid, kill_process};
 
 use crate::support::{Local, PATIENCE, Running, eventually, hotshard, succeeds};
 
@@ -34,7 +33,7 @@ fn assert_ends(local: &mut Local, index: usize) {
 fn every_stop_signal_drains_a_server() {
     let mut local = Local::start();
     let content = local.fill(20_000);
-    for (index, signal) in [Signal::TERM, Signal::HUP, Signal::INT].into_iter().enumerate() {
+    for (index, signal) in [Signal::TERM, Signal::INT].into_iter().enumerate() {
         local.cluster.signal(SERVER, index, signal).unwrap();
         assert_ends(&mut local, index);
         assert_left_whole(&local, 2);
@@ -128,18 +127,16 @@ fn a_server_that_was_drained_or_removed_stops_at_the_first_signal() {
 }
 
 #[test]
-fn under_nohup_a_hangup_is_ignored() {
-    let dir = tempfile::tempdir().unwrap();
-    let log = dir.path().join("log");
-    let mut command = Command::new("nohup");
-    command.arg(crate::support::PROGRAM).args("memory-server --memory 8MiB".split(' '));
-    command.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::null());
-    let mut server = Running::start(command.stderr(fs::File::create(&log).unwrap()));
-    eventually("it has started", || fs::read_to_string(&log).unwrap().contains("started"));
-    kill_process(Pid::from_child(&server.0), Signal::HUP).unwrap();
-    std::thread::sleep(Duration::from_millis(500));
-    assert!(server.0.try_wait().unwrap().is_none());
-    assert!(server.stop(Signal::TERM));
+fn a_hangup_ends_no_server() {
+    let mut local = Local::start();
+    let roles = [SERVER, Role::Coordinator, Role::Node];
+    roles.iter().for_each(|&role| local.cluster.signal(role, 0, Signal::HUP).unwrap());
+    let content = local.fill(20_000);
+    for role in roles {
+        assert_eq!(local.cluster.wait_exit(role, 0, Duration::from_millis(500)), None);
+    }
+    assert_left_whole(&local, 3);
+    local.assert_holds(0, &content);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! In a cluster that has a secret, the Redis port has a password or stays closed.
+//! Who may use the Redis port.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use hotshard_cluster::{NodeSlot, Role};
+use hotshard_cluster::{NodeSlot, Role, Signal};
 
 use crate::rig::{PROGRAM, Rig};
 
@@ -62,4 +62,32 @@ fn with_a_secret_and_no_password_no_port_opens() {
         let complaint = String::from_utf8(ended.unwrap().stderr).unwrap();
         assert!(complaint.contains("needs a password"), "{complaint}");
     }
+}
+
+#[test]
+fn a_hangup_takes_a_new_acl_file_unless_that_is_bad() {
+    let rig = Rig::with(|spec, folder| {
+        let file = folder.path().join("users");
+        fs::write(&file, "user bidder on >old ~* +@all").unwrap();
+        spec.add_flags(Role::Node, ["--acl-file", file.to_str().unwrap()]);
+    });
+    let lets_in =
+        |password| rig.raw(0).send(format!("AUTH bidder {password}\r\n")).reply().starts_with('+');
+    let reload = |text| {
+        fs::write(rig.folder.path().join("users"), text).unwrap();
+        rig.cluster.signal(Role::Node, 0, Signal::HUP).unwrap();
+    };
+    let mut open = rig.raw(0);
+    open.send("AUTH bidder old\r\n").reply();
+
+    reload("user bidder on >new ~* +@lal");
+    let node = rig.cluster.process(Role::Node, 0);
+    let metrics = || hotshard_cluster::http_get(node.metrics.unwrap(), "/metrics").unwrap().1;
+    rig.until(|| metrics().contains("hotshard_redis_reload_failed 1"));
+    assert!(lets_in("old") && !lets_in("new"));
+
+    reload("user bidder on >new ~* +@all");
+    rig.until(|| lets_in("new") && metrics().contains("hotshard_redis_reload_failed 0"));
+    assert!(!lets_in("old"));
+    assert!(open.send("SET key 1\r\n").reply().starts_with("+OK"));
 }

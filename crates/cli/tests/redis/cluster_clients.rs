@@ -16,7 +16,7 @@ fn emulating() -> Rig {
         spec.add_flags(Role::Node, ["--emulate-cluster"]);
     });
     for node in 0..4 {
-        rig.until(|| rig.raw(node).send("CLUSTER INFO\r\n").reply().contains("known_nodes:2"));
+        rig.until(|| rig.raw(node).send("CLUSTER INFO\r\n").reply().contains("known_nodes:4"));
     }
     rig
 }

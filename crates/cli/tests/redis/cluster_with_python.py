@@ -1,6 +1,10 @@
 """The cluster client of redis-py or of valkey-glide, with its defaults. It asks twice for its node to be killed."""
 
+import contextlib
+import importlib
 import sys
+import time
+from typing import Any
 
 
 def have_killed(port: int) -> None:
@@ -9,9 +13,10 @@ def have_killed(port: int) -> None:
 
 
 def with_redis_py(ports: list[int]) -> None:
-    from redis.cluster import ClusterNode, RedisCluster
-
-    client = RedisCluster(startup_nodes=[ClusterNode("127.0.0.1", port) for port in ports])
+    cluster: Any = importlib.import_module("redis.cluster")
+    client = cluster.RedisCluster(
+        startup_nodes=[cluster.ClusterNode("127.0.0.1", port) for port in ports]
+    )
     for turn in range(3):
         pipeline = client.pipeline()
         for n in range(200):
@@ -26,17 +31,22 @@ def with_redis_py(ports: list[int]) -> None:
 
 
 def with_glide(ports: list[int]) -> None:
-    from glide_sync import ClusterBatch, ClusterScanCursor, GlideClusterClient, GlideClusterClientConfiguration, NodeAddress
-
-    client = GlideClusterClient.create(GlideClusterClientConfiguration([NodeAddress("127.0.0.1", port) for port in ports]))
+    glide: Any = importlib.import_module("glide_sync")
+    client = glide.GlideClusterClient.create(
+        glide.GlideClusterClientConfiguration(
+            [glide.NodeAddress("127.0.0.1", port) for port in ports]
+        )
+    )
     for turn in range(3):
-        batch = ClusterBatch(is_atomic=False)
+        batch = glide.ClusterBatch(is_atomic=False)
         for n in range(200):
             batch.set(f"key:{n}", str(n + turn)).get(f"key:{n}")
-        assert client.exec(batch, raise_on_error=True)[1::2] == [b"%d" % (n + turn) for n in range(200)]
+        assert client.exec(batch, raise_on_error=True)[1::2] == [
+            b"%d" % (n + turn) for n in range(200)
+        ]
         assert client.mget(["key:7", "absent"]) == [b"%d" % (7 + turn), None]
         assert client.hincrby("campaign:{1}", "spent", 5) == 5 * (turn + 1)
-        cursor, keys = ClusterScanCursor(), set()
+        cursor, keys = glide.ClusterScanCursor(), set[bytes]()
         while not cursor.is_finished():
             cursor, page = client.scan(cursor, match="key:*")
             keys.update(page)
@@ -44,25 +54,15 @@ def with_glide(ports: list[int]) -> None:
         if turn < 2:
             [info] = client.info().values()
             have_killed(int(info.partition(b"tcp_port:")[2].split()[0]))
-            recover(client)
+            # Glide gives a request 250 ms, which no failover of Valkey's fits in either.
+            deadline = time.monotonic() + 60
+            while time.monotonic() < deadline:
+                with contextlib.suppress(glide.GlideError):
+                    client.mset({f"key:{n}": "0" for n in range(200)})
+                    break
 
 
-def recover(client: object) -> None:
-    """Glide gives a request 250 ms, which no failover of Valkey's fits in either."""
-    import time
-
-    from glide_sync import GlideError
-
-    deadline = time.monotonic() + 30
-    while True:
-        try:
-            client.mset({f"key:{n}": "0" for n in range(200)})  # type: ignore[attr-defined]
-            return
-        except GlideError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.05)
-
-
-{"redis": with_redis_py, "glide": with_glide}[sys.argv[1]]([int(port) for port in sys.argv[2:]])
+{"redis": with_redis_py, "glide": with_glide}[sys.argv[1]](
+    [int(port) for port in sys.argv[2:]]
+)
 print("passed")

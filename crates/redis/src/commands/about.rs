@@ -11,7 +11,7 @@ use crate::acl::Users;
 use crate::census::Census;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
-use crate::standby::Endpoint;
+use crate::standbys::Endpoint;
 use crate::stats::Stats;
 
 /// The release of Redis whose behaviour clients should expect. Valkey reports the same.
@@ -44,7 +44,7 @@ pub struct Server<'a> {
     pub roster: &'a mut Roster,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
-    pub standby: &'a dyn Fn() -> Option<Endpoint>,
+    pub standbys: &'a dyn Fn() -> Vec<Endpoint>,
 }
 
 /// How the server is set up.

@@ -29,7 +29,7 @@ pub struct Client {
     pub(super) protocol: Protocol,
     pub(super) name: String,
     pub(super) user: String,
-    library: String,
+    pub(super) library: String,
     library_version: String,
 }
 

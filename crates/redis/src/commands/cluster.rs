@@ -1,5 +1,5 @@
 //! `CLUSTER`, as a Valkey Cluster of one shard would answer it. This node is the primary of every slot, and its
-//! [standby](crate::standby) passes for a replica. That says the same of itself, so a client that loses this node
+//! [standbys](crate::standbys) pass for replicas. Each says the same of itself, so a client that loses this node
 //! finds a new primary there.
 
 use std::fmt::Write;
@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Context, Handled, bad_subcommand, help, lowercase, quoted};
 use crate::resp::{Encoder, Words};
-use crate::standby::Endpoint;
+use crate::standbys::Endpoint;
 
 const SLOTS: u16 = 1 << 14;
 const SUBCOMMANDS: &[&str] = &[
@@ -27,23 +27,24 @@ const SUBCOMMANDS: &[&str] = &[
 /// `CLUSTER subcommand...`
 pub fn cluster(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let subcommand = lowercase(&words[1]);
-    if !SUBCOMMANDS.contains(&subcommand.as_str()) {
+    let arguments = usize::from(matches!(subcommand.as_str(), "keyslot" | "replicas" | "slaves"));
+    if !SUBCOMMANDS.contains(&subcommand.as_str()) || words.len() != 2 + arguments {
         return Err(bad_subcommand(words, SUBCOMMANDS));
     }
     require_emulation(context)?;
     let nodes = nodes(context);
-    match (subcommand.as_str(), words.len()) {
-        ("slots", 2) => context.answer(|out| slots(&nodes, out)),
-        ("shards", 2) => context.answer(|out| shards(&nodes, out)),
-        ("info", 2) => context.answer(|out| out.text(&info(nodes.len()))),
-        ("myid", 2) => context.answer(|out| out.bulk(id_of(&nodes[0]))),
-        ("myshardid", 2) => context.answer(|out| out.bulk(format!("{:040x}", 1))),
-        ("keyslot", 3) => context.answer(|out| out.integer(slot_of(&words[2]))),
-        ("nodes", 2) => {
+    match subcommand.as_str() {
+        "slots" => context.answer(|out| slots(&nodes, out)),
+        "shards" => context.answer(|out| shards(&nodes, out)),
+        "info" => context.answer(|out| out.text(&info(nodes.len()))),
+        "myid" => context.answer(|out| out.bulk(id_of(&nodes[0]))),
+        "myshardid" => context.answer(|out| out.bulk(format!("{:040x}", 1))),
+        "keyslot" => context.answer(|out| out.integer(slot_of(&words[2]))),
+        "nodes" => {
             let text = String::from_iter((0..nodes.len()).map(|nth| line(&nodes, nth) + "\n"));
             context.answer(|out| out.text(&text))
         }
-        ("replicas" | "slaves", 3) => {
+        "replicas" | "slaves" => {
             match nodes.iter().position(|node| id_of(node).as_bytes() == &words[2]) {
                 None => Err(format!("ERR Unknown node {}", quoted(&words[2])).into()),
                 Some(1..) => Err("ERR The specified node is not a master".into()),
@@ -53,8 +54,7 @@ pub fn cluster(context: &mut Context<'_>, words: Words<'_>) -> Handled {
                 }),
             }
         }
-        ("help", 2) => help(context, SUBCOMMANDS),
-        _ => Err(bad_subcommand(words, SUBCOMMANDS)),
+        _ => help(context, SUBCOMMANDS),
     }
 }
 
@@ -71,14 +71,16 @@ fn require_emulation(context: &Context<'_>) -> Handled {
     }
 }
 
-/// This node, and then its standby.
+/// This node, and then its standbys.
 fn nodes(context: &mut Context<'_>) -> Vec<Endpoint> {
     let facts = context.server.facts;
     let dialled =
         context.client().local.map_or("127.0.0.1".into(), |it| it.to_canonical().to_string());
     let own = facts.advertised.clone().unwrap_or(Endpoint { host: dialled, port: facts.port });
-    let others = (context.server.standby)().into_iter().filter(|other| *other != own);
-    [own.clone()].into_iter().chain(others).collect()
+    // Glide asks every node that it knows, and will not choose among three that disagree.
+    let most = if context.client().library.starts_with("Glide") { 1 } else { usize::MAX };
+    let others = (context.server.standbys)().into_iter().filter(|other| *other != own);
+    [own.clone()].into_iter().chain(others.take(most)).collect()
 }
 
 fn id_of(Endpoint { host, port }: &Endpoint) -> String {

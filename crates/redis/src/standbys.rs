@@ -1,7 +1,6 @@
-//! The Redis port of one other node, which cluster clients turn to when this one is gone.
-//!
-//! Each node claims every slot, and valkey-glide refuses to choose among three that disagree. So only one is named.
+//! The Redis ports of the other nodes, which cluster clients turn to when this one is gone.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -46,16 +45,16 @@ fn reachable(own: &str, node: &str, redis: &str) -> Option<Endpoint> {
 }
 
 /// Follows the map from a thread of its own, since a look at that waits for the node.
-pub struct Standby {
-    known: Arc<Mutex<Option<Endpoint>>>,
+pub struct Standbys {
+    known: Arc<Mutex<Vec<Endpoint>>>,
     follower: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
-impl Standby {
+impl Standbys {
     pub fn follow(store: Store) -> io::Result<Self> {
-        let (known, (stop, stopped)) = (Arc::<Mutex<Option<Endpoint>>>::default(), mpsc::channel());
+        let (known, (stop, stopped)) = (Arc::<Mutex<Vec<Endpoint>>>::default(), mpsc::channel());
         let shown = known.clone();
-        let thread = thread::Builder::new().name("hotshard-standby".into()).spawn(move || {
+        let thread = thread::Builder::new().name("hotshard-peers".into()).spawn(move || {
             loop {
                 if let Some(found) = look(&store) {
                     *shown.lock().unwrap_or_else(PoisonError::into_inner) = found;
@@ -68,13 +67,13 @@ impl Standby {
         Ok(Self { known, follower: Some((stop, thread)) })
     }
 
-    pub fn get(&self) -> Option<Endpoint> {
+    pub fn get(&self) -> Vec<Endpoint> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
-/// Nothing while this node is no member, so that its clients still hear of the last one.
-fn look(store: &Store) -> Option<Option<Endpoint>> {
+/// The best come first. Nothing while this node is no member, so that its clients still hear of the last ones.
+fn look(store: &Store) -> Option<Vec<Endpoint>> {
     let members = store.with_map(|map| map.members.clone())?;
     let me = store.status().incarnation?;
     let own = members.get(&me)?;
@@ -88,10 +87,10 @@ fn look(store: &Store) -> Option<Option<Endpoint>> {
         // The next in a ring, so that each node stands by for few, and unlikely to fail with this one.
         Some(((other.rack == own.rack, host(here) == host(there), id < me, id), endpoint))
     });
-    Some(ranked.min_by_key(|it| it.0).map(|it| it.1))
+    Some(BTreeMap::from_iter(ranked).into_values().collect())
 }
 
-impl Drop for Standby {
+impl Drop for Standbys {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.follower.take() {
             drop(stop);
