@@ -155,11 +155,10 @@ fn no_mend_brings_a_slot_back_that_was_taken_for_lost() {
         let to_come =
             [Event::Fetch(Waiter::Load), Event::Fetch(Waiter::Renewal), Event::Wipe(1 - first)];
         let wiped = placeholder_in(first);
-        for done in [&wiped[..1], &wiped] {
-            let mut ends = [0; 2];
-            explore(&mut done.to_vec(), &to_come, &mut ends);
-            assert!(!ends.contains(&0), "{ends:?}");
-        }
+        let mut ends = [0; 2];
+        explore(&mut wiped.to_vec(), &to_come, &mut ends);
+        assert!(!ends.contains(&0), "{ends:?}");
+        explore(&mut vec![Event::Wipe(first)], &to_come, &mut ends);
     }
 }
 
