@@ -15,6 +15,7 @@
 //! # Ok(()) }
 //! ```
 
+mod acl;
 mod backend;
 mod backlog;
 mod budget;
@@ -33,11 +34,13 @@ mod resp;
 mod schedule;
 mod server;
 mod slice;
+mod standbys;
 mod stats;
 mod stream;
 mod surplus;
 mod waiting;
 
+pub use acl::Users;
 pub use config::{Config, Password, ServeError, Tls};
 pub use server::{Server, serve};
 pub use stats::Stats;
