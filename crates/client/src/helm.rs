@@ -16,7 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::engine::Engine;
 use crate::habits::Threads;
 use crate::mailbox::Mailbox;
-use crate::shared::Shared;
+use crate::shared::Inlet;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
 pub(crate) const STANDBY: Duration = Duration::from_millis(2);
@@ -29,6 +29,7 @@ thread_local!(static TAKEN: RefCell<Weak<Helm>> = const { RefCell::new(Weak::new
 pub(crate) struct Helm {
     /// `None` once the node has stopped.
     engine: Mutex<Option<Engine>>,
+    inlet: Arc<Inlet>,
     /// Until when the node's own thread leaves the engine alone, or zero.
     lent_until: AtomicU64,
     /// The [thread](this_thread) that drove last.
@@ -43,13 +44,14 @@ pub(crate) struct Helm {
 impl Helm {
     pub fn new(engine: Engine) -> Self {
         Self {
+            inlet: engine.inlet(),
             engine: Mutex::new(Some(engine)),
             lent_until: AtomicU64::new(0),
             driver: AtomicUsize::new(0),
             own: OnceLock::new(),
             cpu_nanos: AtomicU64::new(0),
             nice: nice(),
-            has_one_core: thread::available_parallelism().is_ok_and(|cores| cores.get() == 1),
+            has_one_core: has_one_core(),
         }
     }
 
@@ -63,7 +65,7 @@ impl Helm {
             if until == 0 {
                 // A driver that was only slow has renewed the loan by the time that it lets go.
                 let mut engine = self.engine.lock();
-                if self.lent_until.load(Relaxed) == 0 && !step(&mut engine, Moment::NEVER) {
+                if self.lent_until.load(Relaxed) == 0 && !step(&mut engine, Moment::NEVER, None) {
                     return;
                 }
                 drop(engine);
@@ -108,7 +110,6 @@ impl Helm {
     /// step may sleep for up to `wait`.
     pub fn drive(
         self: &Arc<Self>,
-        shared: &Shared,
         mailbox: &Mailbox,
         wait: Duration,
         patience: Duration,
@@ -117,14 +118,19 @@ impl Helm {
         self.driver.store(this_thread(), Relaxed);
         let _ = TAKEN.try_with(|taken| taken.replace(Arc::downgrade(self)));
         if self.lent_until.swap((until + STANDBY).0, Relaxed) == 0 {
-            shared.wake();
+            Inlet::wake(&self.inlet);
         }
         let mut engine = self.engine.try_lock_for(patience);
         if let Some(engine) = &mut engine {
-            step(engine, if mailbox.is_filled() { until.before(wait) } else { until });
+            step(engine, if mailbox.is_filled() { until.before(wait) } else { until }, Some(mailbox));
         }
         self.lent_until.store((Moment(boot_nanos()) + STANDBY).0, Relaxed);
     }
+}
+
+/// Whether this process cannot run two threads at once.
+pub(crate) fn has_one_core() -> bool {
+    thread::available_parallelism().is_ok_and(|cores| cores.get() == 1)
 }
 
 /// For a thread that is about to sleep. Nobody would run a node that it has just driven until the loan ended.
@@ -159,8 +165,8 @@ fn nice() -> i32 {
 }
 
 /// Returns whether the node still runs.
-fn step(engine: &mut Option<Engine>, until: Moment) -> bool {
-    engine.take_if(|engine| !engine.step(until));
+fn step(engine: &mut Option<Engine>, until: Moment, driver: Option<&Mailbox>) -> bool {
+    engine.take_if(|engine| !engine.step(until, driver));
     engine.is_some()
 }
 

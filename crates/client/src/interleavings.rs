@@ -49,12 +49,12 @@ fn assert_woken_if_left(sleep: Sleep, enough: usize) {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         let mut taken = Vec::new();
-        shared.take(&mut taken);
-        let sleeps = shared.queue.doze(sleep);
+        shared.member.queue.take(&mut taken);
+        let sleeps = shared.member.queue.doze(sleep);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
         let mut left = Vec::new();
-        shared.take(&mut left);
+        shared.member.queue.take(&mut left);
         assert_eq!(taken.len() + left.len(), 2);
         // A request that was taken before its caller had counted it can wake the engine too.
         let is_awake = !sleeps || was_woken(poll);
@@ -75,8 +75,8 @@ fn requests_that_have_all_been_taken_keep_nobody_awake() {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         callers.into_iter().for_each(|caller| caller.join().unwrap());
-        shared.take(&mut Vec::new());
-        assert!(shared.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
+        shared.member.queue.take(&mut Vec::new());
+        assert!(shared.member.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
     });
 }
 
@@ -91,7 +91,7 @@ fn a_request_that_meets_the_engines_end_is_either_taken_or_refused() {
         let ((shared, _poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         let (mut taken, mut refused) = (Vec::new(), Vec::new());
-        shared.close(&mut taken);
+        shared.close(&shared.member, &mut taken);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
         refused.extend(mailbox.take());

@@ -19,6 +19,7 @@ use self::callers::{CallerId, Callers};
 use crate::mailbox::Envelope;
 use crate::metrics::Latencies;
 use crate::queue::Parcel;
+use crate::shared::Half;
 
 /// So many requests of a parcel are loaded ahead.
 const FORESEEN: usize = 64;
@@ -139,6 +140,12 @@ pub(crate) struct Jobs {
 }
 
 impl Jobs {
+    pub fn new(half: Half) -> Self {
+        let mut jobs = Self::default();
+        jobs.callers.half = half;
+        jobs
+    }
+
     /// Sorts what has arrived. Other cores wrote all of it, so this also starts to load it.
     fn unpack(&mut self) {
         let requests = self.arrived.iter().filter_map(|envelope| envelope.thing.requests.as_ref());

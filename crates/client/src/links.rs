@@ -18,7 +18,7 @@ use slab::Slab;
 
 use crate::config::address_facing;
 use crate::resolver::Resolver;
-use crate::shared::Shared;
+use crate::shared::{Inlet, Shared};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER: Token = Token(usize::MAX - 2);
@@ -32,8 +32,10 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 pub(crate) struct Links {
     shared: Arc<Shared>,
     registry: Registry,
-    /// The port that peers reach a node at.
-    listener: TcpListener,
+    /// The engine's own.
+    inlet: Arc<Inlet>,
+    /// The port that peers reach a member at.
+    listener: Option<TcpListener>,
     secret: Option<Secret>,
     resolver: Resolver,
     /// Keyed by token.
@@ -74,15 +76,17 @@ struct Dial {
 
 impl Links {
     pub fn new(
-        shared: Arc<Shared>,
+        (shared, inlet): (Arc<Shared>, Arc<Inlet>),
         registry: Registry,
-        waker: Arc<mio::Waker>,
-        mut listener: TcpListener,
+        mut listener: Option<TcpListener>,
         secret: Option<Secret>,
     ) -> io::Result<Self> {
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        if let Some(listener) = &mut listener {
+            registry.register(listener, LISTENER, Interest::READABLE)?;
+        }
         Ok(Self {
-            resolver: Resolver::new(waker),
+            resolver: Resolver::new(inlet.waker.clone()),
+            inlet,
             listener,
             shared,
             registry,
@@ -165,14 +169,15 @@ impl Links {
         let began = Moment(clock::boot_nanos());
         // Until it has joined, a node dials nothing but coordinators.
         let name = link.dial.as_ref().filter(|_| node.lacks_address()).map(|dial| &dial.name);
-        let address = name.map(|name| {
+        let address = name.zip(self.listener.as_ref()).map(|(name, listener)| {
             let own = link.connection.local_address()?.ip().to_canonical();
-            address_facing(name, own, self.listener.local_addr()?).map_err(io::Error::other)
+            address_facing(name, own, listener.local_addr()?).map_err(io::Error::other)
         });
         let mut address = address.transpose()?;
         link.connection.flush()?;
         let mut is_partial = link.connection.read()? > 0 && link.connection.is_established();
-        // Leases depend on this being read after the bytes arrived.
+        // Leases depend on this being read after the bytes arrived, and the floor on the notes being taken after that.
+        self.inlet.deliver_notes(node);
         let now = clock::now();
         self.socket_time += now.moment - began;
         while let Some(input) = link.connection.receive()? {
@@ -198,7 +203,7 @@ impl Links {
     }
 
     fn accept(&mut self, local: Identity, now: Moment) {
-        while let Ok((stream, _)) = self.listener.accept() {
+        while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
             if self.strangers.len() == MAX_STRANGERS {
                 self.remove(self.strangers[0].0);
             }

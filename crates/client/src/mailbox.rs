@@ -2,7 +2,7 @@
 
 use std::panic;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
@@ -35,8 +35,8 @@ pub(crate) struct Mailbox {
     other_waker: Pile<Waker>,
     /// The [drafts](crate::give_up) of batches. They wake nobody.
     pub drafts: Pile<(u64, Lookups)>,
-    /// Where the engine last had it among its callers.
-    pub place: AtomicUsize,
+    /// Where each engine last had it among its callers.
+    pub places: [AtomicU32; 2],
     /// Its one request is awaited by a task, which a wake too many does no harm.
     is_for_task: AtomicBool,
     pub behind: OnceLock<Behind>,

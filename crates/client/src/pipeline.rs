@@ -280,10 +280,7 @@ impl Pipeline {
     }
 
     fn pass(&mut self, span: Duration, ends_at_result: bool) {
-        if std::mem::take(&mut self.is_armed) {
-            self.mailbox.disarm();
-        }
-        self.alarm = None;
+        self.disarm();
         self.flush();
         let began = clock::moment();
         let mut now = began;
@@ -309,7 +306,7 @@ impl Pipeline {
         let (helm, shared) = (self.store.helm(), self.store.shared());
         if self.habits.may_drive && helm.is_free() && !shared.is_stopped() {
             self.drove = true;
-            return helm.drive(shared, &self.mailbox, most, most.min(STANDBY));
+            return helm.drive(&self.mailbox, most, most.min(STANDBY));
         }
         self.stop_driving();
         if !ends_at_result {
@@ -318,6 +315,13 @@ impl Pipeline {
             thread::park_timeout(most);
             self.mailbox.disarm();
         }
+    }
+
+    fn disarm(&mut self) {
+        if std::mem::take(&mut self.is_armed) {
+            self.mailbox.disarm();
+        }
+        self.alarm = None;
     }
 
     fn stop_driving(&mut self) {
@@ -335,13 +339,14 @@ impl Pipeline {
     /// last. The node also serves other nodes, so any time between two calls adds to their latency.
     /// Let one thread drive.
     pub fn drive(&mut self, wait: Duration) {
+        self.disarm();
         self.flush();
         self.drove = true;
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
         let mut left = || self.flights.next_due().map(|due| due - clock::moment());
         let mut most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
         let wait = if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) };
-        self.store.helm().drive(self.store.shared(), &self.mailbox, wait, wait.max(STANDBY));
+        self.store.helm().drive(&self.mailbox, wait, wait.max(STANDBY));
     }
 
     /// Appends the results that are ready to `out`. It never blocks, and is nearly free if none is.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_node::Done;
+use hotshard_node::{Done, Job};
 use smallvec::SmallVec;
 
 use crate::jobs::{Request, WriteRequest, refuse};
@@ -40,6 +40,17 @@ impl Parcel {
         let writes =
             self.writes.drain((room - self.others.len()).min(self.writes.len())..).collect();
         Self { writes, others }
+    }
+
+    /// Takes the batches of lookups.
+    #[inline]
+    pub fn take_lookups(&mut self) -> Self {
+        let is_lookups = |request: &Request| matches!(request.job, Job::Lookups(_));
+        let mut others = std::mem::take(&mut self.others);
+        if !others.iter().all(is_lookups) {
+            (others, self.others) = others.into_iter().partition(is_lookups);
+        }
+        Self { others, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {

@@ -1,15 +1,16 @@
 //! What callers' threads and the engine share. The engine never waits for a caller here.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::Wake;
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_link::clock::boot_nanos;
+use hotshard_link::clock::{self, boot_nanos};
 use hotshard_map::Map;
-use hotshard_node::{Lookups, Mirror, Phase, Status, start_by};
+use hotshard_node::{Lookups, Mirror, Node, Note, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
 use crate::mailbox::{Envelope, Mailbox};
@@ -23,14 +24,59 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 type MapReader = Box<dyn FnOnce(&Map) + Send>;
 
+/// One of a node's two engines.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Half {
+    #[default]
+    Member,
+    /// The member's [detached reader](hotshard_node::Node::detachable_reader).
+    Reader,
+}
+
+/// The way to one engine.
+pub(crate) struct Inlet {
+    pub queue: Queue,
+    /// From the other engine.
+    pub notes: Pile<Vec<Note>>,
+    pub waker: Arc<mio::Waker>,
+}
+
+impl Inlet {
+    pub fn new(waker: Arc<mio::Waker>) -> Self {
+        Self { queue: Queue::new(), notes: Pile::default(), waker }
+    }
+
+    #[inline]
+    pub fn deliver_notes(&self, node: &mut Node) {
+        let mut notes = self.notes.take().flatten().peekable();
+        if let Some(now) = notes.peek().map(|_| clock::now()) {
+            notes.for_each(|note| node.noted(note, now));
+        }
+    }
+
+    pub fn wake(&self) {
+        self.waker.wake().expect("an open eventfd can be written");
+    }
+}
+
+impl Wake for Inlet {
+    fn wake(self: Arc<Self>) {
+        Self::wake(&self);
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        Self::wake(self);
+    }
+}
+
 pub(crate) struct Shared {
     pub mirror: Arc<Mirror>,
     /// The id of the node's cluster, or zero before it has one. It never changes after that.
     pub cluster: AtomicU64,
-    /// Set once the engine has ended.
+    /// Set once either engine has ended, which ends the other.
     stopped: AtomicBool,
-    waker: Arc<mio::Waker>,
-    pub queue: Queue,
+    pub member: Arc<Inlet>,
+    pub reader: OnceLock<Arc<Inlet>>,
     orders: Pile<Orders>,
     pub latencies: Latencies,
     status: ArcSwap<Status>,
@@ -54,8 +100,8 @@ impl Shared {
             mirror,
             cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
-            waker,
-            queue: Queue::new(),
+            member: Arc::new(Inlet::new(waker)),
+            reader: OnceLock::new(),
             orders: Pile::default(),
             latencies: Latencies::default(),
             status: ArcSwap::from_pointee(status),
@@ -79,20 +125,31 @@ impl Shared {
         lookups.unanswered() == 0
     }
 
-    /// Hands requests to the engine. It is not woken for those that its next round will take.
-    pub fn submit(&self, mut taken: Parcel, mailbox: &Arc<Mailbox>) {
-        let untaken = taken.excess(self.queue.room());
+    /// Hands each request to the engine that it is for.
+    pub fn submit(&self, mut parcel: Parcel, mailbox: &Arc<Mailbox>) {
+        if let Some(reader) = self.reader.get().filter(|_| self.mirror.is_detached()) {
+            self.submit_to(reader, parcel.take_lookups(), mailbox);
+        }
+        self.submit_to(&self.member, parcel, mailbox);
+    }
+
+    /// The engine is not woken for requests that its next round will take.
+    fn submit_to(&self, inlet: &Inlet, mut taken: Parcel, mailbox: &Arc<Mailbox>) {
+        if taken.is_empty() {
+            return;
+        }
+        let untaken = taken.excess(inlet.queue.room());
         if let Some(deadline) = taken.first_deadline()
-            && self.queue.add(taken, mailbox.clone(), start_by(Moment(boot_nanos()), deadline))
+            && inlet.queue.add(taken, mailbox.clone(), start_by(Moment(boot_nanos()), deadline))
         {
-            self.wake();
+            inlet.wake();
         }
         // The queue's fence is behind us, so either the engine took the requests or its end shows.
         if !self.is_stopped() {
             return untaken.refuse(mailbox, Error::TryAgain);
         }
         let mut left = Vec::new();
-        self.queue.take(&mut left);
+        inlet.queue.take(&mut left);
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
         untaken.refuse(mailbox, Error::Unknown);
         let left = left.into_iter().filter_map(|envelope| envelope.thing.requests);
@@ -103,16 +160,11 @@ impl Shared {
         let mut orders = Orders::default();
         change(&mut orders);
         self.orders.add(orders);
-        self.wake();
+        Inlet::wake(&self.member);
     }
 
-    pub fn wake(&self) {
-        self.waker.wake().expect("an open eventfd can be written");
-    }
-
-    /// For the engine: moves the requests to `out`, and takes the orders.
-    pub fn take(&self, out: &mut Vec<Envelope>) -> Orders {
-        self.queue.take(out);
+    /// For the member's engine.
+    pub fn take_orders(&self) -> Orders {
         self.orders.take().fold(Orders::default(), |all, one| Orders {
             leave: all.leave || one.leave,
             stop: all.stop || one.stop,
@@ -120,11 +172,12 @@ impl Shared {
         })
     }
 
-    /// For the engine, as it ends: refuses all later requests and moves the queued ones to `out`.
-    pub fn close(&self, out: &mut Vec<Envelope>) {
+    /// For an engine, as it ends: refuses all later requests and moves its queued ones to `out`.
+    pub fn close(&self, own: &Inlet, out: &mut Vec<Envelope>) {
         self.stopped.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
-        self.queue.take(out);
+        own.queue.take(out);
+        [&self.member].into_iter().chain(self.reader.get()).for_each(|it| Inlet::wake(it));
     }
 
     pub fn publish(&self, status: Status) {

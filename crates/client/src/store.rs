@@ -10,7 +10,7 @@ use hotshard_link::{clock, random};
 use hotshard_node::{self as node, LAST_HAND_OVER, Mirror, Node};
 
 use crate::engine::Engine;
-use crate::helm::Helm;
+use crate::helm::{Helm, has_one_core};
 use crate::shared::Shared;
 use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, UnixMillis};
 
@@ -26,9 +26,10 @@ pub struct Store(Arc<Inner>);
 struct Inner {
     shared: Arc<Shared>,
     helm: Arc<Helm>,
+    readers_helm: Option<Arc<Helm>>,
     address: SocketAddr,
     has_secret: bool,
-    engine: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Store {
@@ -52,6 +53,7 @@ impl Store {
                 "no coordinator can be resolved and routed to; waiting for one"
             );
         }
+        let may_steward = !config.no_shards && config.memory_budget > 0;
         let node_config = node::Config {
             address: advertised.unwrap_or_default(),
             coordinators: config.coordinators,
@@ -64,12 +66,16 @@ impl Store {
         let mirror = Arc::new(Mirror::default());
         let mut node = Node::new(node_config, mirror.clone(), u64::from_le_bytes(random()));
         follower.into_iter().for_each(|follower| node.attach(follower));
-        let (engine, shared) = Engine::new(node, mirror, listener, config.secret)?;
+        let (mut engine, shared) = Engine::new(node, mirror, listener, config.secret.clone())?;
+        let reader = (may_steward && !has_one_core()).then(|| engine.for_reader(config.secret));
+        let readers_helm = reader.transpose()?.map(|engine| Arc::new(Helm::new(engine)));
         let helm = Arc::new(Helm::new(engine));
-        let own = helm.clone();
-        let engine =
-            thread::Builder::new().name("hotshard-node".into()).spawn(move || own.run())?;
-        Ok(Self(Arc::new(Inner { shared, helm, address, has_secret, engine: Some(engine) })))
+        let mut inner = Inner { shared, helm, readers_helm, address, has_secret, threads: vec![] };
+        let helms = [Some(inner.helm.clone()), inner.readers_helm.clone()];
+        for (helm, name) in helms.into_iter().flatten().zip(["hotshard-node", "hotshard-reader"]) {
+            inner.threads.push(thread::Builder::new().name(name.into()).spawn(move || helm.run())?);
+        }
+        Ok(Self(Arc::new(inner)))
     }
 
     /// Waits until the node serves, and returns false if it does not within `timeout`.
@@ -161,9 +167,11 @@ impl Store {
         Pipeline::new(self.clone(), wake)
     }
 
+    /// That of the engine which takes the lookups.
     #[inline]
     pub(crate) fn helm(&self) -> &Arc<Helm> {
-        &self.0.helm
+        let Inner { helm, readers_helm, shared, .. } = &*self.0;
+        readers_helm.as_ref().filter(|_| shared.mirror.is_detached()).unwrap_or(helm)
     }
 
     #[inline]
@@ -181,11 +189,11 @@ impl fmt::Debug for Store {
 impl Drop for Inner {
     fn drop(&mut self) {
         self.shared.order(|orders| orders.stop = true);
-        // A waker can hold the last handle, and wakers are dropped on the engine's own thread.
-        let engine = self.engine.take_if(|engine| engine.thread().id() != thread::current().id());
-        if let Some(engine) = engine.filter(|_| self.shared.wait_for(Phase::Left, LAST_HAND_OVER)) {
+        // A waker can hold the last handle, and wakers are dropped on the engines' own threads.
+        let is_own = self.threads.iter().any(|it| it.thread().id() == thread::current().id());
+        if !is_own && !self.threads.is_empty() && self.shared.wait_for(Phase::Left, LAST_HAND_OVER) {
             // A panic there was reported when it happened.
-            let _ = engine.join();
+            self.threads.drain(..).for_each(|thread| _ = thread.join());
         }
     }
 }

@@ -97,7 +97,7 @@ pub struct Copies {
 
 impl Copies {
     /// No copies, with room that suits a node of this memory budget.
-    pub(crate) fn new(memory_budget: u64) -> Self {
+    pub fn new(memory_budget: u64) -> Self {
         let sets = (0..Self::places(memory_budget) / WAYS).map(|_| Set::default()).collect();
         Self { sets, misses: 0, taken: 0, budget: 0, evictor: 0, next_step: Moment::default() }
     }

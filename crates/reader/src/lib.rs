@@ -46,6 +46,8 @@ pub use parcels::ParcelId;
 pub use reader::{Draft, Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};
 #[doc(hidden)]
+pub use spills::Spills;
+#[doc(hidden)]
 pub use suspects::Suspects;
 pub use version::Version;
 pub use waiting::SHALLOW;

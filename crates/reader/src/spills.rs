@@ -40,7 +40,7 @@ struct Sweep {
 }
 
 #[derive(Default)]
-pub(crate) struct Spills {
+pub struct Spills {
     most_words: usize,
     /// Each shard has the same number, since the hash gives them all about as many keys.
     words: Vec<u64>,
@@ -101,7 +101,7 @@ impl Spills {
 
     /// This key was found outside its home, and the filter had not said so.
     #[cold]
-    pub fn surprised(&mut self, atlas: &Atlas, of: Fingerprint) {
+    pub(crate) fn surprised(&mut self, atlas: &Atlas, of: Fingerprint) {
         if !std::mem::replace(&mut self.is_sized, true) {
             self.resize(atlas.size());
         }
@@ -128,7 +128,7 @@ impl Spills {
 
     /// Goes on with the sweeps, as far as so many more `keys` have paid for.
     #[inline]
-    pub fn sweep(
+    pub(crate) fn sweep(
         &mut self,
         host: &mut impl Host,
         atlas: &Atlas,

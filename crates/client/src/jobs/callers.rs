@@ -9,6 +9,7 @@ use slab::Slab;
 use crate::mailbox::{Envelope, Letter, Mailbox};
 use crate::pile::Layer;
 use crate::queue::Parcel;
+use crate::shared::Half;
 use crate::wakes::wake_all;
 
 #[derive(Clone, Copy)]
@@ -26,6 +27,7 @@ struct Caller {
 
 #[derive(Default)]
 pub(super) struct Callers {
+    pub half: Half,
     all: Slab<Caller>,
     with_results: Vec<usize>,
     asleep: Vec<Arc<Mailbox>>,
@@ -37,9 +39,10 @@ impl Callers {
     pub fn open(&mut self, mut envelope: Envelope) -> (CallerId, Parcel) {
         let (parcel, mailbox) =
             envelope.thing.requests.take().expect("the queue has only requests");
-        let mut place = mailbox.place.load(Relaxed);
+        let known_place = &mailbox.places[self.half as usize];
+        let mut place = known_place.load(Relaxed) as usize;
         if !self.all.get(place).is_some_and(|known| Arc::ptr_eq(&known.mailbox, &mailbox)) {
-            mailbox.place.store(self.all.vacant_key(), Relaxed);
+            known_place.store(self.all.vacant_key() as u32, Relaxed);
             place = self.all.insert(Caller { mailbox, open: 0, envelope: None, usual: 1 });
         }
         self.all[place].open += parcel.len();

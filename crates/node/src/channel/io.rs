@@ -2,7 +2,7 @@
 
 use hotshard_wire::Identity;
 
-use crate::{Done, Ticket};
+use crate::{Done, Note, Ticket};
 
 /// One connection, from dialling or accepting to closing. Never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +23,10 @@ pub trait Io {
 
     /// Ends a job. Every job ends exactly once.
     fn complete(&mut self, ticket: Ticket, done: Done);
+
+    /// Passes notes between a member and its [detached reader](crate::Node::detachable_reader). They come to
+    /// `Node::noted` in order, before any frame that is read after this call. With `is_urgent`, a poll is to follow soon.
+    fn post(&mut self, _: Vec<Note>, _is_urgent: bool) {}
 
     /// How many of the bytes that were sent on a link the other host has yet to acknowledge, if the driver can tell.
     fn undelivered(&self, _: LinkId) -> Option<usize> {

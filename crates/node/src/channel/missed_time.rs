@@ -47,6 +47,7 @@ pub enum Witness {
     Coordinator(u64, Moment),
 }
 
+#[derive(Clone)]
 struct Lead {
     bearing: Option<Bearing>,
     /// Its latest reading.
@@ -70,7 +71,7 @@ pub struct Stop {
     pub since: Moment,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct MissedTime {
     total: Duration,
     leads: BTreeMap<Witness, Lead>,
@@ -109,8 +110,19 @@ impl MissedTime {
     /// left out, or the frames before that step would seem early enough to stamp it.
     #[inline]
     pub fn shown_deadline(&self, deadline: Moment) -> Moment {
-        let early = self.steps.partition_point(|(at, _)| *at < deadline.before(FINAL_AFTER));
-        deadline + self.steps.get(early).map_or(self.total, |(_, before)| *before)
+        deadline + self.total_before(deadline.before(FINAL_AFTER))
+    }
+
+    /// What the clock that peers are shown read at this moment. For one over [`FINAL_AFTER`] ago it may give more,
+    /// but still a time that is that long ago.
+    pub fn shown_at(&self, moment: Moment) -> Moment {
+        moment + self.total_before(moment)
+    }
+
+    #[inline]
+    fn total_before(&self, moment: Moment) -> Duration {
+        let early = self.steps.partition_point(|(at, _)| *at < moment);
+        self.steps.get(early).map_or(self.total, |(_, before)| *before)
     }
 
     /// For how long the node may have been frozen since a write was `made`.

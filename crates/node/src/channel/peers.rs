@@ -116,6 +116,12 @@ impl Peers {
         }
     }
 
+    /// Every [`tables_lease`](Self::tables_lease) that has been given.
+    pub fn tables_leases(&self) -> impl Iterator<Item = (Incarnation, Lease)> {
+        let held = self.all().map(|it| (it.peer.incarnation, it.leases.held.tables));
+        held.chain(self.departed.iter().map(|(steward, lease)| (*steward, *lease)))
+    }
+
     pub fn watch(&mut self, now: Moment, shown: Moment) {
         self.departed.retain(|_, lease| lease.holds(shown));
         let silences = self

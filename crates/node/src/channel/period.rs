@@ -46,6 +46,8 @@ pub struct Period {
     pub has_batches: bool,
     /// A memory server has a link to each member, and a steward one to each server.
     most_links: usize,
+    /// It is no shorter than this.
+    pub floor: Duration,
 }
 
 impl Period {
@@ -84,12 +86,12 @@ impl Period {
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
 
-    fn set(&mut self, length: Duration) {
+    pub fn set(&mut self, length: Duration) {
         if !self.is_fixed {
             let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);
             let ceiling = least(self.links.max(self.most_links as f32)) * CEILING;
-            self.length = length.max(floor).min(ceiling).min(LONGEST_PERIOD);
+            self.length = length.max(floor).min(ceiling).max(self.floor).min(LONGEST_PERIOD);
         }
     }
 

@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
-use hotshard_format::lease::WallBound;
+use hotshard_format::lease::{Lease, WallBound};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, NotAhead, NotBehind, UnixMillis};
 use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
+use rustc_hash::FxHashMap;
 
 use crate::Config;
 use crate::background::Budget;
@@ -33,6 +34,15 @@ use crate::context::large_replies::LargeReplies;
 use crate::context::proof::Proofs;
 use crate::context::purpose::{Purpose, Reader};
 use crate::context::turn::Turn;
+
+/// What a [detached reader](crate::node::detached) has in place of sessions.
+#[derive(Default)]
+pub struct Borrowed {
+    /// Each steward's lease on its tables.
+    pub leases: FxHashMap<Incarnation, Lease>,
+    /// Encoded questions for owners.
+    pub asked: Vec<(Incarnation, Vec<u8>)>,
+}
 
 pub struct Context {
     pub config: Config,
@@ -67,6 +77,7 @@ pub struct Context {
     pub pool: Pool<Purpose>,
     pub damage: Damage,
     pub peers: Peers,
+    pub borrowed: Option<Borrowed>,
     pub proofs: Proofs,
     pub cutoff: Cutoff,
     pub large_replies: LargeReplies,
@@ -122,6 +133,7 @@ impl Context {
             pool: Pool::default(),
             damage: Damage::default(),
             peers: Peers::default(),
+            borrowed: None,
             proofs: Proofs::default(),
             cutoff: Cutoff::default(),
             large_replies: LargeReplies::default(),

@@ -16,6 +16,10 @@ impl Node {
         steward.audit();
         ctx.pool.audit();
         ctx.peers.audit();
+        if self.borrower.is_some() {
+            let parts = (ctx.peers.len(), steward.has_shards(), self.origin.is_idle());
+            return assert_eq!(parts, (0, false, true), "a detached reader only reads");
+        }
         if !ctx.is_member() {
             assert_eq!(ctx.lease, Moment::default(), "only a member has a lease");
             let parts = (ctx.peers.len(), ctx.pool.len(), steward.has_shards());
@@ -38,6 +42,7 @@ impl Node {
         let strains = [
             ("pacing rounds", self.is_paced()),
             ("pool links congested", ctx.pool.is_congested(ctx.now)),
+            ("reader detached", self.lender.is_reading()),
             ("steward behind", self.life.steward.is_behind()),
         ];
         let all = strains.into_iter().chain(self.origin.strains());

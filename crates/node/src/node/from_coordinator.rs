@@ -5,6 +5,7 @@ use hotshard_format::ids::{SegmentId, ShardId};
 use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
+use super::detached::ForReader;
 use crate::Trouble;
 use crate::channel::missed_time::Witness;
 use crate::channel::peers::Peers;
@@ -13,13 +14,28 @@ use crate::channel::session::Peer;
 
 /// The rows that a new version of the map may have changed.
 #[derive(Default)]
-struct Touched {
-    shards: Vec<ShardId>,
+pub(super) struct Touched {
+    pub shards: Vec<ShardId>,
     segments: Vec<SegmentId>,
 }
 
 impl Touched {
-    fn everything(map: &Map) -> Self {
+    /// Applies the delta of the map's next version.
+    pub fn by(delta: Delta, map: &mut Map) -> Self {
+        let mut touched = Self::default();
+        for change in delta.changes {
+            match change {
+                Change::Shard(id, _) => touched.shards.push(id),
+                Change::Segment(id, _) => touched.segments.push(id),
+                _ => {}
+            }
+            map.change(change);
+        }
+        map.version = delta.version;
+        touched
+    }
+
+    pub fn everything(map: &Map) -> Self {
         let shards = (0..map.shards.len() as u32).map(ShardId).collect();
         Self { shards, segments: (0..map.segments.len() as u32).map(SegmentId).collect() }
     }
@@ -64,6 +80,7 @@ impl Node {
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
             ToNode::Map(map) if map.version > self.ctx.map.version => {
                 self.ctx.map = map.unpack().filter(|map| map.settings.cluster == cluster)?;
+                self.pass_on(|node| ForReader::Map(Box::new(node.ctx.map.clone())));
                 self.follow(Touched::everything(&self.ctx.map));
             }
             ToNode::Map(_) => {}
@@ -85,16 +102,8 @@ impl Node {
         if delta.version != self.ctx.map.version.next() {
             return;
         }
-        let mut touched = Touched::default();
-        for change in delta.changes {
-            match change {
-                Change::Shard(id, _) => touched.shards.push(id),
-                Change::Segment(id, _) => touched.segments.push(id),
-                _ => {}
-            }
-            self.ctx.map.change(change);
-        }
-        self.ctx.map.version = delta.version;
+        self.pass_on(|_| ForReader::Delta(delta.clone()));
+        let touched = Touched::by(delta, &mut self.ctx.map);
         self.follow(touched);
     }
 
@@ -129,6 +138,7 @@ impl Node {
         for peer in gone {
             self.wall_clocks.forget(peer.incarnation);
             self.reader.owner_gone(&self.ctx, peer.incarnation);
+            self.pass_on(|_| ForReader::OwnerGone(peer.incarnation));
             self.origin.steward_gone(&mut self.ctx, peer.incarnation);
         }
     }

@@ -12,6 +12,7 @@ use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
 use super::Node;
+use super::detached::{ForReader, is_lent};
 use crate::channel::credit::Conditions;
 use crate::channel::session::{Peer, Way};
 use crate::context::asker::Asker;
@@ -125,9 +126,10 @@ impl Node {
             Message::Tags(parcel, shard, buckets) => {
                 steward.list_tags(ctx, (peer, parcel), shard, buckets)
             }
-            Message::Located(parcel, locations) => {
-                self.reader.received(ctx, ParcelId(parcel), Some(locations))
-            }
+            Message::Located(parcel, locations) => match is_lent(parcel) {
+                Some(parcel) => self.pass_on(|_| ForReader::Located(parcel, locations.into())),
+                None => self.reader.received(ctx, ParcelId(parcel), Some(locations)),
+            },
             Message::Loading(keys) => steward.told_of_load(ctx, keys),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),
@@ -146,6 +148,7 @@ impl Node {
                 {
                     session.send_patiently(&Message::Used(of, lookups));
                 }
+                self.pass_on(|_| ForReader::Invalidate(peer, of));
             }
             Message::Absent(request)
             | Message::Found(request, _)

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, NotAhead, Now, UnixMillis};
@@ -21,6 +21,7 @@ pub struct Mirror {
     passed: AtomicU64,
     /// The nanoseconds of all the freezes that the node has found.
     frozen: AtomicU64,
+    is_detached: AtomicBool,
     pub(crate) sampler: Sampler,
 }
 
@@ -44,6 +45,16 @@ impl Mirror {
     #[inline]
     pub fn frozen(&self) -> Duration {
         Duration::from_nanos(self.frozen.load(SeqCst))
+    }
+
+    /// Whether new lookups are for the node's [detached reader](crate::Node::detachable_reader).
+    #[inline]
+    pub fn is_detached(&self) -> bool {
+        self.is_detached.load(Relaxed)
+    }
+
+    pub(crate) fn set_detached(&self, is_detached: bool) {
+        self.is_detached.store(is_detached, Relaxed);
     }
 
     pub(crate) fn add_freeze(&self, length: Duration) {

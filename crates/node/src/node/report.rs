@@ -151,19 +151,19 @@ impl Node {
     }
 
     fn report(&mut self) -> Report {
+        let ((direct, hot_keys), copy_bytes) = (self.heat(), self.copy_bytes());
         let (ctx, reporter) = (&self.ctx, &mut self.reporter);
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
-        let direct = self.reader.heat.drain();
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
             busy_micros: busy.as_micros() as u64,
-            direct: direct.collect(),
+            direct: direct.into_iter().collect(),
             counters: ctx.counters,
             release: Some(hotshard_wire::Release::THIS),
             has_young_ids: self.life.steward.has_young_ids(ctx),
-            hot_keys: self.hot_keys.report(&self.mirror, self.reader.copies(), ctx.now),
-            copy_bytes: self.reader.copies().bytes(),
+            hot_keys,
+            copy_bytes,
             ..Report::default()
         };
         self.life.steward.report(ctx, &mut report);
