@@ -6,6 +6,7 @@ use crate::dice::Nanos;
 use crate::excuses::{Excuses, Trouble};
 use crate::host::{HOSTS, Host, Hosts, MOST_NODES};
 use crate::net::Packet;
+use crate::node::Half;
 use crate::plan::{Cue, Fault, Scene, Start, Way, Who};
 use crate::slowness::Slowness;
 use crate::traffic::Shift;
@@ -183,10 +184,17 @@ impl World {
                 self.pause(host, span);
                 self.clocks[host.index()].freeze(now, span);
                 if let Host::Node(n) = host {
+                    self.nodes[n].iter_mut().for_each(|process| process.spared = None);
                     self.prolong_jobs(n, span);
                 }
             }
-            (Fault::Pause(span), _) => self.pause(host, span),
+            (Fault::Pause(span), _) => {
+                let was_running = self.is_running(host);
+                self.pause(host, span);
+                if let (Host::Node(n), true) = (host, was_running) {
+                    self.spare_a_thread(n);
+                }
+            }
             (Fault::Hold { others, way, span }, _) => self.hold(host, others, way, span),
             (Fault::Break { others, far_end, lag }, _) => self.sever(host, others, far_end, lag),
             (Fault::Lag(span), Host::Coordinator(c)) => {
@@ -256,6 +264,20 @@ impl World {
         let until = self.trouble(Trouble::Pause(host), span).max(self.paused_until(host));
         self.faults.paused_until[host.index()] = until;
         self.queue.wake(host, until);
+    }
+
+    /// Half of the pauses of a node with a detached reader stop only one of its threads.
+    fn spare_a_thread(&mut self, n: usize) {
+        let until = self.paused_until(Host::Node(n));
+        if let Some(process) = &mut self.nodes[n]
+            && process.mirror.is_detached()
+            && self.dice.percent(50)
+        {
+            let half = self.dice.pick(&[Half::Member, Half::Reader]);
+            process.spared = Some((half, until));
+            self.tally.add("threads paused alone", 1);
+            self.queue.wake(Host::Node(n), self.queue.now());
+        }
     }
 
     fn cut(&mut self, host: Host, others: Hosts, way: Way, span: Nanos) {

@@ -12,11 +12,10 @@ use crate::world::World;
 impl World {
     /// The running nodes whose maps are older than `version`, and would still pass some circle.
     fn readers_before(&self, version: MapVersion) -> impl Iterator<Item = (usize, &Map)> {
-        let nodes =
-            self.nodes.iter().enumerate().filter_map(|(n, it)| Some((n, &it.as_ref()?.node)));
+        let running = self.nodes.iter().enumerate().filter_map(|(n, it)| Some((n, it.as_ref()?)));
+        let nodes = running.flat_map(|(n, process)| process.readers().map(move |node| (n, node)));
         let behind = nodes.filter(move |(_, node)| node.map().version < version);
-        let members = behind.filter(|(_, node)| node.identity().incarnation != 0);
-        members.map(|(n, node)| (n, node.map())).filter(|(_, map)| {
+        behind.map(|(n, node)| (n, node.map())).filter(|(_, map)| {
             let allows = |id| {
                 self.floor_word(map.servers[id].incarnation).is_some_and(|word| word <= map.version)
             };

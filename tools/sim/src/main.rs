@@ -35,6 +35,9 @@ struct Args {
     /// Also use fields that expire, budgets in fields, and caps
     #[arg(long)]
     campaigns: bool,
+    /// Have nodes detach their readers, as they do under a far higher load
+    #[arg(long)]
+    detach: bool,
     /// Also run a ledger, and check its feed
     #[arg(long)]
     ledger: bool,
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
             let plan = if args.noise { plan.with_noise() } else { plan };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.campaigns { plan.with_campaigns() } else { plan };
+            let plan = if args.detach { plan.with_detached_readers() } else { plan };
             let plan = if args.ledger { plan.with_ledger() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };

@@ -1,12 +1,14 @@
 //! Drives the real [`Node`] of each bidder, in turns that can be paused or killed at any step.
+//!
+//! As in the library, a node has two threads: the member's, and that of its detached reader.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hotshard_format::time::Now;
+use hotshard_format::time::{Moment, Now};
 use hotshard_map::Counters;
-use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Phase, Ticket};
+use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Note, Phase, Ticket};
 use hotshard_wire::{Identity, frame};
 use rustc_hash::FxHashMap;
 
@@ -20,6 +22,14 @@ pub enum Input {
     Packet(SocketId, Packet),
     Job(Ticket, Job, Deadline),
     Leave,
+    Notes(Vec<Note>),
+}
+
+/// One of a node's threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Half {
+    Member,
+    Reader,
 }
 
 pub enum Output {
@@ -27,6 +37,8 @@ pub enum Output {
     Close(LinkId),
     Frame(LinkId, Vec<u8>),
     Complete(Ticket, Done),
+    /// With whether they are urgent.
+    Notes(Vec<Note>, bool),
 }
 
 #[derive(Default)]
@@ -56,6 +68,10 @@ impl Io for Outputs {
         self.0.push_back(Output::Complete(ticket, done));
     }
 
+    fn post(&mut self, notes: Vec<Note>, is_urgent: bool) {
+        self.0.push_back(Output::Notes(notes, is_urgent));
+    }
+
     fn undelivered(&self, link: LinkId) -> Option<usize> {
         self.1.iter().find(|it| it.0 == link).map(|it| it.1)
     }
@@ -76,9 +92,48 @@ pub struct NodeProcess {
     links: FxHashMap<usize, LinkId>,
     /// Its counters before the present turn.
     pub counted: Counters,
+    /// When its next turn is due.
+    due: Nanos,
+    /// Only the member's thread has these. The second is a thread that goes on during the pause that ends then.
+    reader: Option<Box<Self>>,
+    pub spared: Option<(Half, Nanos)>,
 }
 
 impl NodeProcess {
+    fn new(node: Node, mirror: Arc<Mirror>, reader: Option<Box<Self>>) -> Box<Self> {
+        let (inbox, stale_reading, busy_until, held_up_until, unsent) = Default::default();
+        let (sockets, links, counted, due, spared) = Default::default();
+        Box::new(Self {
+            node,
+            mirror,
+            inbox,
+            stale_reading,
+            busy_until,
+            held_up_until,
+            unsent,
+            sockets,
+            links,
+            counted,
+            due,
+            reader,
+            spared,
+        })
+    }
+
+    fn half(&mut self, half: Half) -> &mut Self {
+        match half {
+            Half::Member => self,
+            Half::Reader => self.reader.as_mut().expect("a member has a reader"),
+        }
+    }
+
+    /// The member, and its detached reader if that could read by the map that it has now.
+    pub fn readers(&self) -> impl Iterator<Item = &Node> {
+        let is_told = |it: &&Self| !it.inbox.iter().any(|input| matches!(input, Input::Notes(_)));
+        let reader = self.reader.as_deref().filter(is_told);
+        [self].into_iter().chain(reader).map(|it| &it.node).filter(|node| node.has_seat())
+    }
+
     pub fn unsent(&self) -> impl Iterator<Item = &Output> {
         self.unsent.0.iter()
     }
@@ -89,6 +144,7 @@ impl NodeProcess {
 
     /// The next turn will use this reading, however late it comes.
     pub fn read_clock(&mut self, now: Now) {
+        self.reader.iter_mut().for_each(|reader| reader.read_clock(now));
         if self.unsent.0.is_empty() {
             self.stale_reading.get_or_insert((now, self.inbox.len()));
         }
@@ -121,18 +177,10 @@ impl World {
         let mirror = Arc::new(Mirror::default());
         let mut node = Node::new(config, mirror.clone(), self.dice.any());
         self.follower_for(n).into_iter().for_each(|follower| node.attach(follower));
-        self.nodes[n] = Some(Box::new(NodeProcess {
-            node,
-            mirror,
-            inbox: Vec::new(),
-            stale_reading: None,
-            busy_until: 0,
-            held_up_until: 0,
-            unsent: Outputs::default(),
-            sockets: FxHashMap::default(),
-            links: FxHashMap::default(),
-            counted: Counters::default(),
-        }));
+        let reader = node.detachable_reader(self.setup.least_changes);
+        let mut reader = NodeProcess::new(reader, mirror.clone(), None);
+        reader.due = Nanos::MAX;
+        self.nodes[n] = Some(NodeProcess::new(node, mirror, Some(reader)));
     }
 
     pub(crate) fn stop_node(&mut self, n: usize) {
@@ -147,54 +195,100 @@ impl World {
     }
 
     pub(crate) fn give_node(&mut self, n: usize, input: Input) {
-        if let Some(process) = &mut self.nodes[n] {
-            process.inbox.push(input);
+        let Some(process) = &mut self.nodes[n] else { return };
+        let is_readers = match &input {
+            Input::Packet(socket, _) => process.half(Half::Reader).links.contains_key(&socket.0),
+            Input::Job(_, job, _) => matches!(job, Job::Lookups(_)) && process.mirror.is_detached(),
+            Input::Leave | Input::Notes(_) => false,
+        };
+        self.give_thread(n, if is_readers { Half::Reader } else { Half::Member }, input, true);
+    }
+
+    fn give_thread(&mut self, n: usize, half: Half, input: Input, wakes: bool) {
+        let Some(thread) = self.nodes[n].as_mut().map(|it| it.half(half)) else { return };
+        thread.inbox.push(input);
+        if wakes {
             let due = self.queue.now() + self.dice.between(MICRO, self.setup.reaction);
-            self.queue.wake(Host::Node(n), due.max(process.busy_until));
+            thread.due = thread.due.min(due.max(thread.busy_until));
+            self.queue.wake(Host::Node(n), thread.due);
         }
     }
 
+    /// Whether this thread of the node can take a step now.
+    fn runs(&self, n: usize, half: Half) -> bool {
+        let spared = Some((half, self.paused_until(Host::Node(n))));
+        self.is_running(Host::Node(n)) || self.nodes[n].as_ref().is_some_and(|it| it.spared == spared)
+    }
+
+    /// Gives a turn to each of the node's threads that is due.
     pub(crate) fn node_turn(&mut self, n: usize) {
+        let (host, now) = (Host::Node(n), self.now());
+        if let Some(process) = self.nodes[n].as_mut()
+            && process.half(Half::Reader).due > now
+        {
+            process.due = now;
+        }
+        for half in [Half::Member, Half::Reader] {
+            let Some(due) = self.nodes[n].as_mut().map(|it| it.half(half).due) else { return };
+            if !self.runs(n, half) {
+                self.queue.wake(host, self.paused_until(host));
+            } else if due <= now {
+                self.thread_turn(n, half);
+            } else if due < Nanos::MAX {
+                self.queue.wake(host, due);
+            }
+        }
+    }
+
+    fn thread_turn(&mut self, n: usize, half: Half) {
         let host = Host::Node(n);
-        self.send_output(n, usize::MAX);
+        self.send_output(n, half, usize::MAX);
         let Some(mut process) = self.nodes[n].take() else { return };
-        let fresh = (self.clock(host), process.inbox.len());
-        let (now, arrived) = process.stale_reading.take().unwrap_or(fresh);
-        let mut inbox = std::mem::take(&mut process.inbox);
+        let thread = process.half(half);
+        let fresh = (self.clock(host), thread.inbox.len());
+        let (now, arrived) = thread.stale_reading.take().unwrap_or(fresh);
+        let mut inbox = std::mem::take(&mut thread.inbox);
         self.tracer.running(host);
         for input in inbox.drain(..arrived) {
-            self.feed(&mut process, input, now);
+            self.feed(thread, input, now);
         }
         let spent = Duration::from_nanos(self.setup.cost * arrived as Nanos);
-        process.node.add_busy(spent);
+        thread.node.add_busy(spent);
         if self.setup.network.is_some() {
-            process.unsent.1.clear();
-            for (&link, &socket) in &process.sockets {
+            thread.unsent.1.clear();
+            for (&link, &socket) in &thread.sockets {
                 if matches!(self.net.remote(socket), Host::Server(_)) {
-                    process.unsent.1.push((link, self.net.socket(socket).tcp.undelivered()));
+                    thread.unsent.1.push((link, self.net.socket(socket).tcp.undelivered()));
                 }
             }
         }
-        let next = process.node.poll(now, &mut process.unsent);
-        let next = self.clocks[host.index()].when(next);
+        let next = thread.node.poll(now, &mut thread.unsent);
+        let next =
+            if next == Moment::NEVER { Nanos::MAX } else { self.clocks[host.index()].when(next) };
         let next = if inbox.is_empty() { next } else { 0 };
-        let steps = arrived + process.unsent.0.len();
-        process.busy_until = self.now() + self.setup.work * steps as Nanos;
-        if process.busy_until > self.now() + 5 * MILLI {
-            process.held_up_until = process.busy_until;
+        let steps = arrived + thread.unsent.0.len();
+        let busy_until = self.now() + self.setup.work * steps as Nanos;
+        (thread.busy_until, thread.due) =
+            (busy_until, next.max(self.now() + 10 * MICRO).max(busy_until));
+        if thread.due < Nanos::MAX {
+            self.queue.wake(host, thread.due);
         }
-        self.queue.wake(host, next.max(self.now() + 10 * MICRO).max(process.busy_until));
-        process.inbox = inbox;
-        process.node.audit();
-        process.node.strains().for_each(|strain| self.tally.add(strain, 1));
+        thread.inbox = inbox;
+        thread.node.audit();
+        thread.node.strains().for_each(|strain| self.tally.add(strain, 1));
+        if busy_until > self.now() + 5 * MILLI {
+            process.held_up_until = process.held_up_until.max(busy_until);
+        }
         self.nodes[n] = Some(process);
 
-        self.run_ledger_disk();
-        self.check_exclusive(n);
-        self.check_writer(n);
-        self.watch_for_cues(n);
-        if self.is_running(host) {
-            self.send_output(n, usize::MAX);
+        if half == Half::Member {
+            self.run_ledger_disk();
+            self.check_exclusive(n);
+            self.check_writer(n);
+            self.watch_for_cues(n);
+        }
+        if self.runs(n, half) {
+            self.send_output(n, half, usize::MAX);
             self.exit_if_left(n);
         }
     }
@@ -203,6 +297,9 @@ impl World {
         let (socket, packet) = match input {
             Input::Job(ticket, job, by) => return process.node.submit(ticket, job, by, now),
             Input::Leave => return process.node.leave(),
+            Input::Notes(notes) => {
+                return notes.into_iter().for_each(|note| process.node.noted(note, now));
+            }
             Input::Packet(socket, packet) => (socket, packet),
         };
         match (packet, process.links.get(&socket.0).copied()) {
@@ -232,29 +329,33 @@ impl World {
     pub(crate) fn send_some_output(&mut self, n: usize) {
         let unsent = self.nodes[n].as_ref().map_or(0, |process| process.unsent.0.len());
         let most = self.dice.below(unsent + 1);
-        self.send_output(n, most);
+        self.send_output(n, Half::Member, most);
     }
 
-    fn send_output(&mut self, n: usize, most: usize) {
+    fn send_output(&mut self, n: usize, half: Half, most: usize) {
         for _ in 0..most {
-            let Some(process) = &mut self.nodes[n] else { return };
-            match process.unsent.0.pop_front() {
+            let Some(thread) = self.nodes[n].as_mut().map(|it| it.half(half)) else { return };
+            match thread.unsent.0.pop_front() {
                 None => return,
                 Some(Output::Dial(link, to, identity)) => {
                     let socket = self.dial(Host::Node(n), to, identity);
-                    self.nodes[n].as_mut().expect("seen above").bind(link, socket);
+                    self.nodes[n].as_mut().expect("seen above").half(half).bind(link, socket);
                 }
                 Some(Output::Close(link)) => {
-                    if let Some(socket) = process.unbind(link) {
+                    if let Some(socket) = thread.unbind(link) {
                         self.close(socket, 0);
                     }
                 }
                 Some(Output::Frame(link, body)) => {
-                    if let Some(socket) = process.socket(link) {
+                    if let Some(socket) = thread.socket(link) {
                         self.send(socket, Packet::Frame(body));
                     }
                 }
                 Some(Output::Complete(ticket, done)) => self.job_ended(ticket, done),
+                Some(Output::Notes(notes, is_urgent)) => {
+                    let other = if half == Half::Member { Half::Reader } else { Half::Member };
+                    self.give_thread(n, other, Input::Notes(notes), is_urgent);
+                }
             }
         }
     }

@@ -171,11 +171,11 @@ impl World {
     }
 
     fn ring(&mut self, host: Host) {
-        if self.paused_until(host) > self.now() {
-            return self.queue.wake(host, self.paused_until(host));
-        }
         match host {
             Host::Node(n) => self.node_turn(n),
+            _ if self.paused_until(host) > self.now() => {
+                self.queue.wake(host, self.paused_until(host));
+            }
             Host::Server(s) => self.close_idle_links(s),
             Host::Coordinator(c) => self.coordinator_turn(c),
         }
