@@ -107,14 +107,15 @@ impl Helm {
     }
 
     /// Runs one step on this thread, if it gets the engine within `patience`. While `mailbox` is empty, the
-    /// step may sleep for up to `wait`.
+    /// step may sleep for up to `wait`. Returns when it ended.
     pub fn drive(
         self: &Arc<Self>,
         mailbox: &Mailbox,
+        now: Moment,
         wait: Duration,
         patience: Duration,
-    ) {
-        let until = Moment(boot_nanos()) + wait;
+    ) -> Moment {
+        let until = now + wait;
         self.driver.store(this_thread(), Relaxed);
         let _ = TAKEN.try_with(|taken| taken.replace(Arc::downgrade(self)));
         if self.lent_until.swap((until + STANDBY).0, Relaxed) == 0 {
@@ -124,7 +125,9 @@ impl Helm {
         if let Some(engine) = &mut engine {
             step(engine, if mailbox.is_filled() { until.before(wait) } else { until }, Some(mailbox));
         }
-        self.lent_until.store((Moment(boot_nanos()) + STANDBY).0, Relaxed);
+        let ended = Moment(boot_nanos());
+        self.lent_until.store((ended + STANDBY).0, Relaxed);
+        ended
     }
 }
 

@@ -24,6 +24,7 @@
 #![warn(missing_docs)]
 
 mod alarm;
+mod catching_up;
 mod config;
 mod engine;
 mod flights;

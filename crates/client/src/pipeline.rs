@@ -15,6 +15,7 @@ use hotshard_wire::prefetch::claim;
 use smallvec::SmallVec;
 
 use crate::alarm::Alarm;
+use crate::catching_up::CatchingUp;
 use crate::flights::Flights;
 use crate::give_up::GiveUp;
 use crate::habits::Habits;
@@ -67,6 +68,7 @@ pub struct Pipeline {
     answered: Vec<(u64, Done)>,
     drove: bool,
     habits: Habits,
+    catching_up: CatchingUp,
     flow: Option<Flow>,
 }
 
@@ -127,6 +129,7 @@ impl Pipeline {
             answered: Vec::new(),
             drove: false,
             habits: Habits::default(),
+            catching_up: CatchingUp::default(),
             flow: Some(Flow::default()),
         }
     }
@@ -226,6 +229,7 @@ impl Pipeline {
     pub fn flush(&mut self) {
         let has_jobs = !self.unsent.is_empty();
         if has_jobs {
+            self.catching_up.bring();
             for Request { job, began, deadline, token, .. } in &mut self.unsent.others {
                 *token = self.flights.begin(*token, GiveUp::of(job, *began, deadline.in_doubt));
             }
@@ -305,8 +309,7 @@ impl Pipeline {
     fn idle(&mut self, most: Duration, ends_at_result: bool) {
         let (helm, shared) = (self.store.helm(), self.store.shared());
         if self.habits.may_drive && helm.is_free() && !shared.is_stopped() {
-            self.drove = true;
-            return helm.drive(&self.mailbox, most, most.min(STANDBY));
+            return self.turn(most, most.min(STANDBY));
         }
         self.stop_driving();
         if !ends_at_result {
@@ -314,6 +317,16 @@ impl Pipeline {
         } else if !most.is_zero() && self.mailbox.arm(&unparker()) {
             thread::park_timeout(most);
             self.mailbox.disarm();
+        }
+    }
+
+    /// [Drives](crate::helm::Helm::drive) the node, unless this thread is [catching up](crate::catching_up).
+    fn turn(&mut self, wait: Duration, patience: Duration) {
+        self.drove = true;
+        let began = clock::moment();
+        if !self.catching_up.skips(wait, began) {
+            let ended = self.store.helm().drive(&self.mailbox, began, wait, patience);
+            self.catching_up.turned(began, ended);
         }
     }
 
@@ -341,12 +354,11 @@ impl Pipeline {
     pub fn drive(&mut self, wait: Duration) {
         self.disarm();
         self.flush();
-        self.drove = true;
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
         let mut left = || self.flights.next_due().map(|due| due - clock::moment());
         let mut most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
         let wait = if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) };
-        self.store.helm().drive(&self.mailbox, wait, wait.max(STANDBY));
+        self.turn(wait, wait.max(STANDBY));
     }
 
     /// Appends the results that are ready to `out`. It never blocks, and is nearly free if none is.

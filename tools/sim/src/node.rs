@@ -244,6 +244,7 @@ impl World {
         let host = Host::Node(n);
         self.send_output(n, half, usize::MAX);
         let Some(mut process) = self.nodes[n].take() else { return };
+        let was_detached = process.mirror.is_detached();
         let thread = process.half(half);
         let fresh = (self.clock(host), thread.inbox.len());
         let (now, arrived) = thread.stale_reading.take().unwrap_or(fresh);
@@ -278,6 +279,9 @@ impl World {
         thread.node.strains().for_each(|strain| self.tally.add(strain, 1));
         if busy_until > self.now() + 5 * MILLI {
             process.held_up_until = process.held_up_until.max(busy_until);
+        }
+        if process.mirror.is_detached() != was_detached {
+            self.tally.add(if was_detached { "attachments" } else { "detachments" }, 1);
         }
         self.nodes[n] = Some(process);
 

@@ -207,6 +207,32 @@ fn renew_after_leap_at_a_steward() {
     assert_caught(Rule::RenewAfterLeap, steward_frozen_with_the_pool);
 }
 
+/// The same plan, in which every node that may detach its reader does.
+fn detached(mut plan: Plan) -> Plan {
+    (plan.setup.least_changes, plan.setup.tuning.no_reader) = (0, false);
+    plan
+}
+
+/// These scripts break a lookup that lacks its rule, so they would break one that a detached reader makes without it.
+#[test]
+fn a_detached_reader_keeps_the_rules_of_lookups() {
+    let scripts: [(Rule, fn(u64) -> Plan); 9] = [
+        (Rule::SameTables, reads_of_a_replaced_table),
+        (Rule::OnlySettled, uneven_tables),
+        (Rule::HeedBypass, crate::watermarks::unconfirmed_in_silence),
+        (Rule::CircleAfterSlot, frozen_direct_reader),
+        (Rule::WholeCircle, evicted_reader_of_a_stale_table),
+        (Rule::VoucherInOrder, lost_invalidation),
+        (Rule::DirectLease, late_swaps),
+        (Rule::WallBound, frozen_reader_of_expired_keys),
+        (Rule::MissedTime, frozen_past_limits),
+    ];
+    for (rule, script) in scripts {
+        assert_caught(rule, |seed| detached(script(seed)));
+        assert_reaches(&["reader detached"], 12, |seed| detached(script(seed)));
+    }
+}
+
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
