@@ -1,7 +1,8 @@
 //! Which of the members that could take shards get none for now.
 //!
 //! A node sends a frame to each steward that its requests touch, so fewer stewards mean fewer and
-//! fuller frames. The rest are reserves. Whoever has shards is a steward, so the set never churns.
+//! fuller frames. The rest are reserves. Whoever has shards is a steward, so the set changes only when
+//! the load has lastingly changed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use hotshard_format::ids::Incarnation;
 use hotshard_map::INDEX_BYTES_PER_BUCKET;
 
-use super::board::Board;
+use super::board::{Board, DWELL};
 use super::pressure::{Gauge, busy_share, mean};
 use crate::Config;
 use crate::ages::Aged;
@@ -27,6 +28,11 @@ const TOO_BUSY: f64 = 0.7;
 const FOR: Duration = Duration::from_secs(3);
 /// A reserve's own lookups can take most of its time. So once writes are refused, this share is enough.
 const WHEN_REFUSING: f64 = 0.85;
+/// Up to a quarter are released when the rest would have been half as busy as that for this long. The time doubles whenever
+/// some are called back, so many times at most.
+const LULL: (Duration, u32) = (Duration::from_secs(60), 6);
+/// None is released unless the rest have memory for this many thirds of the index.
+const AMPLE_THIRDS: u128 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Reserves {
@@ -34,6 +40,12 @@ pub(super) struct Reserves {
     needed: usize,
     too_busy: Streak,
     refusals: Aged<u64>,
+    /// Those that have been released, and still have shards.
+    released: BTreeSet<Incarnation>,
+    lull: Streak,
+    /// Whether the last change was a release, and how often a call has followed one.
+    has_shrunk: bool,
+    regrets: u32,
 }
 
 impl Reserves {
@@ -43,23 +55,18 @@ impl Reserves {
     }
 
     fn list_for(&self, view: View, index_bytes: u64) -> BTreeSet<Incarnation> {
-        let budget = |id: &Incarnation| view.map.members[id].applicant.index_budget;
         let can_steward =
             |id: &Incarnation| view.map.members.get(id).is_some_and(|it| it.takes_shards());
-        let members = view.map.members.keys().filter(|id| can_steward(id)).count();
-        let wanted = Config::stewards_among(members).max(self.needed);
-        let (mut stewards, mut reserves): (Vec<_>, Vec<_>) = view
-            .group
-            .fit()
-            .filter(can_steward)
-            .partition(|id| view.state.holding(*id).shards() > 0);
-        reserves.sort_by_key(|id| (!view.group.judge.has_emptied(*id), budget(id), Reverse(*id)));
-        let index = u128::from(index_bytes) * THIRDS / 3;
+        let wanted = least_stewards(view).max(self.needed);
+        let shards = |id: &Incarnation| view.state.holding(*id).shards();
+        let is_steward = |id: &Incarnation| shards(id) > 0 && !self.released.contains(id);
+        let (mut stewards, mut reserves): (Vec<_>, Vec<_>) =
+            view.group.fit().filter(can_steward).partition(is_steward);
+        reserves.sort_by_key(|id| {
+            (shards(id), !view.group.judge.has_emptied(*id), budget(view, *id), Reverse(*id))
+        });
         let suffice = |stewards: &[Incarnation]| {
-            let budgets = stewards.iter().map(|id| u128::from(budget(id)));
-            // The rest must hold the index if the largest is lost.
-            let room = budgets.clone().sum::<u128>() - budgets.max().unwrap_or(0);
-            stewards.len() >= wanted && room >= index
+            stewards.len() >= wanted && can_hold(view, stewards, index_bytes, THIRDS)
         };
         while let Some(called) = reserves.pop_if(|_| !suffice(&stewards)) {
             stewards.push(called);
@@ -69,36 +76,80 @@ impl Reserves {
 
     /// Keeps the reserves off the board. While a steward awaits its eviction or recovery, so are those
     /// that are called for it: they will be dealt its shards, and need no others.
-    pub fn withhold(&self, board: &mut Board) {
+    pub fn withhold(&mut self, board: &mut Board) {
         let view = board.view;
         let stays = |id| view.group.has(id) || view.group.steps_aside(id);
         let is_whole = view.state.holdings().all(|(id, _)| stays(id));
         let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
-        for node in board.nodes.iter_mut().filter(|node| node.holding.shards() == 0) {
-            if reserves.contains(&node.id) || !is_whole && !node.draining {
+        self.released.retain(|id| reserves.contains(id) && view.state.holding(*id).shards() > 0);
+        for node in &mut board.nodes {
+            let is_withheld = reserves.contains(&node.id) || !is_whole && !node.draining;
+            if node.holding.shards() == 0 && is_withheld {
                 (node.open, node.serving) = (false, false);
+            } else if self.released.contains(&node.id) {
+                // They give their shards away one after the other.
+                node.is_relieved |= is_whole
+                    && self.released.first() == Some(&node.id)
+                    && node.shards.iter().all(|it| !view.moves.within(it.id, DWELL, view.now));
+                node.open = false;
             }
         }
     }
 
-    /// Notes whether the stewards need help. A bulk load keeps any number of them busy.
+    /// Notes whether the stewards need help, or fewer would do. A bulk load keeps any number of them busy.
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
-        let view = board.view;
-        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
-        let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
+        let (view, index_bytes) = (board.view, board.buckets * INDEX_BYTES_PER_BUCKET);
+        let reserves = self.list_for(view, index_bytes);
+        let serving = board.serving().map(|at| &board.nodes[at]);
+        let mut stewards = Vec::from_iter(serving.filter(|it| !self.released.contains(&it.id)));
+        let is_detached = |id| reports.last(id).is_some_and(|report| report.is_detached);
+        // What a steward has to do even with no shards.
+        let own = match stewards.iter().filter(|it| is_detached(it.id)).count() * 2 > stewards.len() {
+            true => 0.0,
+            false => mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share)),
+        };
         self.refusals.follow(reports.totals.writes_refused, view.awake);
-        let is_refusing = gauge.is_live && view.awake - self.refusals.since < FOR / 3;
-        let most = gauge.busy * if is_refusing { WHEN_REFUSING } else { 0.5 };
-        let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && theirs < most;
-        if self.too_busy.lasted(
-            too_busy && (gauge.is_live || gauge.has_been_steady()),
-            FOR,
-            view.awake,
-        ) {
-            let stewards = board.serving();
-            (self.needed, self.too_busy) = ((stewards.count() * 5).div_ceil(4), Streak::default());
+        let is_refusing = view.awake - self.refusals.since < FOR / 3;
+        let most = gauge.busy * if is_refusing && gauge.is_live { WHEN_REFUSING } else { 0.5 };
+        let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && own < most;
+        let is_telling = gauge.is_live || gauge.has_been_steady();
+        let (count, least) = (stewards.len(), least_stewards(view));
+        if self.too_busy.lasted(too_busy && is_telling, FOR, view.awake) {
+            (self.needed, self.too_busy) = ((count * 5).div_ceil(4), Streak::default());
+            self.regrets += u32::from(std::mem::take(&mut self.has_shrunk));
+        }
+
+        stewards.sort_by_key(|it| Reverse((it.budget, it.holding.shards())));
+        let stewards = Vec::from_iter(stewards.iter().map(|it| it.id));
+        let (kept, spare) = stewards.split_at((count * 3).div_ceil(4).max(least).min(count));
+        // A node that comes or goes changes the least number by less than a quarter.
+        let is_lull = count * 4 > least * 5
+            && gauge.loaded
+            && gauge.is_live
+            && !is_refusing
+            && self.released.is_empty()
+            && (gauge.busy - own) * (count as f64) < (TOO_BUSY - own) / 2.0 * kept.len() as f64
+            && can_hold(view, kept, index_bytes, AMPLE_THIRDS);
+        if self.lull.lasted(is_lull, LULL.0 * (1 << self.regrets.min(LULL.1)), view.awake) {
+            self.released.extend(spare);
+            (self.needed, self.has_shrunk) = (self.needed.min(kept.len()), true);
         }
     }
+}
+
+fn least_stewards(view: View) -> usize {
+    Config::stewards_among(view.map.members.values().filter(|it| it.takes_shards()).count())
+}
+
+fn budget(view: View, id: Incarnation) -> u64 {
+    view.map.members[&id].applicant.index_budget
+}
+
+/// Whether they have memory for so many thirds of the index, even if the largest is lost.
+fn can_hold(view: View, stewards: &[Incarnation], index_bytes: u64, thirds: u128) -> bool {
+    let budgets = stewards.iter().map(|id| u128::from(budget(view, *id)));
+    let room = budgets.clone().sum::<u128>() - budgets.max().unwrap_or(0);
+    room >= u128::from(index_bytes) * thirds / 3
 }
 
 fn index_bytes(view: View) -> u64 {

@@ -116,6 +116,46 @@ fn reserves_with_many_lookups_of_their_own_are_called_only_once_writes_are_refus
     }
 }
 
+#[test]
+fn reserves_are_called_for_stewards_whose_lookups_have_a_thread_of_their_own() {
+    let mut cluster = loaded(&roomy(), 5e6);
+    (cluster.world.traffic.demand, cluster.world.traffic.fixed_share) = (0.5, 0.83);
+    cluster.world.traffic.is_detached = true;
+    cluster.run(ms(15_000));
+    assert!(stewards(&cluster).len() > 10);
+}
+
+/// Runs at this demand for so many seconds, and returns the number of stewards.
+fn stewards_after(cluster: &mut Cluster, demand: f64, seconds: u64) -> usize {
+    cluster.world.traffic.demand = demand;
+    cluster.run(ms(seconds * 1000));
+    stewards(cluster).len()
+}
+
+#[test]
+fn stewards_are_released_in_a_lull_and_more_slowly_once_they_had_to_be_called_back() {
+    let mut cluster = loaded(&Shape { shards: 512, ..roomy() }, 5e6);
+    let busy = stewards_after(&mut cluster, 0.45, 30);
+    assert_eq!((busy >= 20, stewards_after(&mut cluster, 0.05, 55)), (true, busy));
+    let light = stewards_after(&mut cluster, 0.05, 200);
+    assert!(light <= 12 && cluster.status().shards_pooled == 0, "{light}");
+    assert_moves_little_in_a_minute(&mut cluster);
+    let busy = stewards_after(&mut cluster, 0.45, 30);
+    assert_eq!((busy >= 20, stewards_after(&mut cluster, 0.05, 115)), (true, busy));
+    assert!(stewards_after(&mut cluster, 0.05, 20) < busy);
+}
+
+#[test]
+fn no_steward_is_released_whose_memory_or_time_is_needed() {
+    let shape = Shape { shards: 512, ..roomy() };
+    for (shape, demand) in [(Shape { index_budget: 36 * TABLE, ..shape }, 0.05), (shape, 0.45)] {
+        let mut cluster = loaded(&shape, 5e6);
+        let (count, moves) = (stewards_after(&mut cluster, demand, 40), cluster.status().moves);
+        assert!(count >= 20);
+        assert_eq!((stewards_after(&mut cluster, demand, 90), cluster.status().moves), (count, moves));
+    }
+}
+
 fn assert_moves_little_in_a_minute(cluster: &mut Cluster) {
     let before = cluster.status().moves;
     cluster.run(ms(60_000));

@@ -158,6 +158,7 @@ impl Node {
         let mut report = Report {
             micros: micros as u64,
             busy_micros: busy.as_micros() as u64,
+            is_detached: self.lender.is_reading(),
             direct: direct.into_iter().collect(),
             counters: ctx.counters,
             release: Some(hotshard_wire::Release::THIS),

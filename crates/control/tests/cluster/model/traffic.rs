@@ -94,6 +94,8 @@ pub struct Traffic {
     pub direct: f64,
     /// The lookups are left out of the reports.
     pub only_writes: bool,
+    /// What nodes say of their readers.
+    pub is_detached: bool,
 }
 
 impl Traffic {
@@ -111,6 +113,7 @@ impl Traffic {
             cached: 0.0,
             direct: 0.0,
             only_writes: false,
+            is_detached: false,
         }
     }
 
@@ -169,6 +172,7 @@ impl Traffic {
         random: &mut Xoshiro256PlusPlus,
     ) -> Report {
         let mut report = Report { micros: RENEWAL.as_micros() as u64, ..Report::default() };
+        report.is_detached = self.is_detached;
         if self.demand == 0.0 {
             return report;
         }
