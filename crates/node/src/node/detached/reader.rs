@@ -158,7 +158,7 @@ impl Node {
         (ctx.pool, ctx.me, ctx.lease, ctx.borrowed) = Default::default();
         ctx.map.members.keys().for_each(|&owner| self.reader.owner_gone(ctx, owner));
         for purpose in purposes {
-            self.origin_purpose(Default::default(), purpose, None);
+            self.origin_purpose(purpose);
         }
         self.borrower.iter_mut().for_each(|it| it.has_leases = false);
         self.keep_copies(false);
