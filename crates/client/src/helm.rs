@@ -123,7 +123,11 @@ impl Helm {
         }
         let mut engine = self.engine.try_lock_for(patience);
         if let Some(engine) = &mut engine {
-            step(engine, if mailbox.is_filled() { until.before(wait) } else { until }, Some(mailbox));
+            step(
+                engine,
+                if mailbox.is_filled() { until.before(wait) } else { until },
+                Some(mailbox),
+            );
         }
         let ended = Moment(boot_nanos());
         self.lent_until.store((ended + STANDBY).0, Relaxed);

@@ -76,7 +76,9 @@ fn requests_that_have_all_been_taken_keep_nobody_awake() {
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         callers.into_iter().for_each(|caller| caller.join().unwrap());
         shared.member.queue.take(&mut Vec::new());
-        assert!(shared.member.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
+        assert!(
+            shared.member.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll)
+        );
     });
 }
 

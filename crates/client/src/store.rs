@@ -191,7 +191,8 @@ impl Drop for Inner {
         self.shared.order(|orders| orders.stop = true);
         // A waker can hold the last handle, and wakers are dropped on the engines' own threads.
         let is_own = self.threads.iter().any(|it| it.thread().id() == thread::current().id());
-        if !is_own && !self.threads.is_empty() && self.shared.wait_for(Phase::Left, LAST_HAND_OVER) {
+        if !is_own && !self.threads.is_empty() && self.shared.wait_for(Phase::Left, LAST_HAND_OVER)
+        {
             // A panic there was reported when it happened.
             self.threads.drain(..).for_each(|thread| _ = thread.join());
         }

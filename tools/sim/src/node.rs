@@ -217,7 +217,8 @@ impl World {
     /// Whether this thread of the node can take a step now.
     fn runs(&self, n: usize, half: Half) -> bool {
         let spared = Some((half, self.paused_until(Host::Node(n))));
-        self.is_running(Host::Node(n)) || self.nodes[n].as_ref().is_some_and(|it| it.spared == spared)
+        self.is_running(Host::Node(n))
+            || self.nodes[n].as_ref().is_some_and(|it| it.spared == spared)
     }
 
     /// Gives a turn to each of the node's threads that is due.

@@ -104,7 +104,8 @@ impl Reserves {
         let mut stewards = Vec::from_iter(serving.filter(|it| !self.released.contains(&it.id)));
         let is_detached = |id| reports.last(id).is_some_and(|report| report.is_detached);
         // What a steward has to do even with no shards.
-        let own = match stewards.iter().filter(|it| is_detached(it.id)).count() * 2 > stewards.len() {
+        let own = match stewards.iter().filter(|it| is_detached(it.id)).count() * 2 > stewards.len()
+        {
             true => 0.0,
             false => mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share)),
         };

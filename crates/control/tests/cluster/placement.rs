@@ -152,7 +152,10 @@ fn no_steward_is_released_whose_memory_or_time_is_needed() {
         let mut cluster = loaded(&shape, 5e6);
         let (count, moves) = (stewards_after(&mut cluster, demand, 40), cluster.status().moves);
         assert!(count >= 20);
-        assert_eq!((stewards_after(&mut cluster, demand, 90), cluster.status().moves), (count, moves));
+        assert_eq!(
+            (stewards_after(&mut cluster, demand, 90), cluster.status().moves),
+            (count, moves)
+        );
     }
 }
 

@@ -189,7 +189,8 @@ impl Node {
             }
             ForMember::Suspects(suspects) => ctx.look_into(suspects),
             ForMember::Progress(progress) => {
-                let Counters { lookups_local, lookups_direct, lookups_owner, .. } = progress.counters;
+                let Counters { lookups_local, lookups_direct, lookups_owner, .. } =
+                    progress.counters;
                 let keys = lookups_local + lookups_direct + lookups_owner;
                 self.life.steward.spare.look_up(keys as usize, ctx.now);
                 ctx.counters = ctx.counters.zip(&progress.counters, u64::wrapping_add);

@@ -57,7 +57,12 @@ enum ForMember {
     Ask(Incarnation, Vec<u8>),
     Used(Peer, Fingerprint, u32),
     /// With `is_tried`, the open keys are for their stewards. Otherwise the member's own reader may do.
-    Referred { ticket: Ticket, lookups: Lookups, deadline: Moment, is_tried: bool },
+    Referred {
+        ticket: Ticket,
+        lookups: Lookups,
+        deadline: Moment,
+        is_tried: bool,
+    },
     Suspects(Suspects),
     Progress(Box<Progress>),
     Heat(Vec<(ShardId, u32)>, Vec<HotKey>),
