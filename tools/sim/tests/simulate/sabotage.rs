@@ -216,7 +216,8 @@ fn detached(mut plan: Plan) -> Plan {
 /// These scripts break a lookup that lacks its rule, so they would break one that a detached reader makes without it.
 #[test]
 fn a_detached_reader_keeps_the_rules_of_lookups() {
-    let scripts: [(Rule, fn(u64) -> Plan); 9] = [
+    type Script = fn(u64) -> Plan;
+    let scripts: [(Rule, Script); 9] = [
         (Rule::SameTables, reads_of_a_replaced_table),
         (Rule::OnlySettled, uneven_tables),
         (Rule::HeedBypass, crate::watermarks::unconfirmed_in_silence),
