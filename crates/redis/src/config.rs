@@ -8,9 +8,10 @@ use std::{env, fmt, fs, io};
 
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use subtle::ConstantTimeEq;
 
+use crate::acl::{DEFAULT, Users};
 use crate::limits::STRANGER_BYTES;
+use crate::standbys::Endpoint;
 
 /// Where the front end listens, and whom it lets in.
 #[derive(Clone, Debug)]
@@ -22,11 +23,19 @@ pub struct Config {
     /// What clients must send with `AUTH` or `HELLO`, on both sockets. A cluster that has a secret
     /// needs one, or any user of this host could get past the secret.
     pub password: Option<Password>,
+    /// Users with passwords and rights of their own. If they include `default`, `password` has no effect.
+    pub users: Option<Users>,
     /// With this, the TCP address speaks only TLS.
     pub tls: Option<Tls>,
     /// The most connections at once. Half of the process's open-file limit is the most that counts,
     /// so that clients cannot take the files that the node needs for its own links.
     pub max_clients: usize,
+    /// Answer as a Valkey Cluster in which this node has every slot, so that cluster clients connect.
+    // It is off because some clients, and tools such as exporters, act otherwise when they find a cluster.
+    // See journal/design/redis/cluster-clients.md.
+    pub emulate_cluster: bool,
+    /// The `host:port` that cluster clients are told to dial, if it is not the address that they reach this host at.
+    pub advertise: Option<String>,
 }
 
 impl Config {
@@ -39,20 +48,43 @@ impl Config {
             listen,
             unix_socket: None,
             password: None,
+            users: None,
             tls: None,
             max_clients: Self::MAX_CLIENTS,
+            emulate_cluster: false,
+            advertise: None,
         }
+    }
+
+    /// What to give the node as its [`redis_address`](hotshard_client::Config::redis_address), so that the
+    /// cluster clients of other nodes can turn to this port.
+    pub fn cluster_address(&self) -> Option<String> {
+        self.emulate_cluster.then(|| self.advertise.clone().unwrap_or(self.listen.to_string()))
+    }
+
+    pub(crate) fn advertised(&self) -> Result<Option<Endpoint>, ServeError> {
+        let parse = |address: &String| {
+            Endpoint::parse(address).ok_or(ServeError::BadAddress(address.clone()))
+        };
+        self.advertise.as_ref().map(parse).transpose()
     }
 
     /// Whether it keeps out all whom the cluster keeps out. [`serve`](crate::serve) checks this too.
     pub fn check(&self, cluster_has_secret: bool) -> Result<(), ServeError> {
-        match self.password {
-            None if cluster_has_secret => Err(ServeError::Unguarded),
-            None if !self.listen.ip().to_canonical().is_loopback() => {
-                Err(ServeError::Exposed(self.listen))
+        self.advertised()?;
+        let is_exposed = !self.listen.ip().to_canonical().is_loopback();
+        match self.all_users().unguarded() {
+            Some(name) if (cluster_has_secret || is_exposed) && self.users.is_some() => {
+                Err(ServeError::OpenUser(name.into()))
             }
+            Some(DEFAULT) if cluster_has_secret => Err(ServeError::Unguarded),
+            Some(DEFAULT) if is_exposed => Err(ServeError::Exposed(self.listen)),
             _ => Ok(()),
         }
+    }
+
+    pub(crate) fn all_users(&self) -> Users {
+        Users::of_port(self.users.as_ref(), self.password.as_ref())
     }
 }
 
@@ -72,10 +104,19 @@ pub enum ServeError {
         variable = Password::VARIABLE
     )]
     Unguarded,
+    #[error(
+        "the user {0:?} needs no password, but this port is open to other hosts or the cluster has a \
+         secret: give that user a password, or switch it off"
+    )]
+    OpenUser(String),
+    #[error("cannot use the ACL file {path:?}: {why}")]
+    AclFile { path: PathBuf, why: String },
     #[error("cannot read the Redis password from {path:?}: {error}")]
     PasswordFile { path: PathBuf, error: io::Error },
     #[error("the Redis password must be 1 to {STRANGER_BYTES} bytes long")]
     PasswordLength,
+    #[error("{0:?} is not an address of the form host:port")]
+    BadAddress(String),
     #[error("cannot listen for Redis clients on {place}: {error}")]
     Listen { place: String, error: io::Error },
     #[error("cannot read a PEM {what} from {path:?}: {error}")]
@@ -112,8 +153,8 @@ impl Password {
         Self::new(fs::read(path).map_err(unreadable)?).map(Some)
     }
 
-    pub(crate) fn matches(&self, guess: &[u8]) -> bool {
-        self.0.ct_eq(guess).into()
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
     }
 }
 

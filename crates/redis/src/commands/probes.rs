@@ -5,24 +5,18 @@ use super::{Context, Handled, SYNTAX, bad_subcommand, help, integer, is};
 use crate::replies::View;
 use crate::resp::Words;
 
-pub const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
-
 #[derive(Clone, Copy)]
 pub enum Answer {
     Ok,
     Zero,
     EmptyList,
     EmptyMap,
-    User,
-    Users,
-    NoCluster,
 }
 
 /// Subcommands, each with its answer and the most arguments that it takes.
 type Probes = [(&'static str, Answer, usize)];
 const ANY: usize = usize::MAX;
 
-pub const ACL: &Probes = &[("whoami", Answer::User, 0), ("users", Answer::Users, 0)];
 pub const MODULE: &Probes = &[("list", Answer::EmptyList, 0)];
 pub const FUNCTION: &Probes = &[("list", Answer::EmptyList, 3)];
 pub const PUBSUB: &Probes = &[("channels", Answer::EmptyList, 1), ("numpat", Answer::Zero, 0)];
@@ -35,14 +29,6 @@ pub const LATENCY: &Probes = &[
     ("history", Answer::EmptyList, 1),
     ("histogram", Answer::EmptyMap, ANY),
     ("reset", Answer::Zero, ANY),
-];
-pub const CLUSTER: &Probes = &[
-    ("info", Answer::NoCluster, 0),
-    ("nodes", Answer::NoCluster, 0),
-    ("slots", Answer::NoCluster, 0),
-    ("shards", Answer::NoCluster, 0),
-    ("myid", Answer::NoCluster, 0),
-    ("keyslot", Answer::NoCluster, 1),
 ];
 
 pub fn answer(context: &mut Context<'_>, words: Words<'_>, probes: &Probes) -> Handled {
@@ -61,12 +47,6 @@ pub fn answer(context: &mut Context<'_>, words: Words<'_>, probes: &Probes) -> H
         Answer::Zero => out.integer(0),
         Answer::EmptyList => out.array(0),
         Answer::EmptyMap => out.map(0),
-        Answer::User => out.bulk("default"),
-        Answer::Users => {
-            out.array(1);
-            out.bulk("default");
-        }
-        Answer::NoCluster => out.error(NO_CLUSTER),
     })
 }
 
