@@ -88,6 +88,11 @@ impl WallBound {
         }
     }
 
+    /// The same bound on another clock.
+    pub fn retimed(self, on_other: impl FnOnce(Moment) -> Moment) -> Self {
+        Self { at: on_other(self.at), ..self }
+    }
+
     /// `now` is the later of the reader's time and [a server's](Bearing::time_at). Past a lease the bound
     /// stops, since nothing can be read on so old a word.
     #[inline]

@@ -135,14 +135,13 @@ impl Node {
         let before = std::mem::replace(&mut lender.told_lease, ctx.lease);
         let is_news = ctx.lease < before || before <= ctx.now && ctx.holds_lease();
         if lender.standing.due(ctx.now, STANDING) || is_news {
-            let on_boot_clock = |(id, lease): (_, hotshard_format::lease::Lease)| {
-                (id, lease.asked.before(ctx.missed.total()))
-            };
+            let on_boot_clock = |shown: Moment| shown.before(ctx.missed.total());
+            let leases = ctx.peers.tables_leases();
             let budget = self.life.steward.copy_budget();
             self.outbox.tell_reader(ForReader::Standing(Standing {
                 lease: ctx.lease,
-                tables: ctx.peers.tables_leases().map(on_boot_clock).collect(),
-                doubted_from: (ctx.doubted_from(), ctx.now),
+                tables: leases.map(|(steward, it)| (steward, on_boot_clock(it.asked))).collect(),
+                wall_bound: ctx.wall_bound.retimed(on_boot_clock),
                 copy_budget: budget.saturating_sub(self.reader.copies().bytes()),
             }));
         }

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
-use hotshard_format::time::{Moment, NotAhead, Now};
+use hotshard_format::lease::WallBound;
+use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Counters, Delta, HotKey, Map};
 use hotshard_reader::{Spills, Suspects};
 
@@ -75,7 +76,7 @@ pub(super) struct Standing {
     lease: Moment,
     /// When each steward's lease on its tables was asked for, or earlier.
     tables: Vec<(Incarnation, Moment)>,
-    doubted_from: (NotAhead, Moment),
+    wall_bound: WallBound,
     copy_budget: u64,
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{MapVersion, ShardId};
-use hotshard_format::lease::{Lease, WallBound};
+use hotshard_format::lease::Lease;
 use hotshard_format::time::Moment;
 use hotshard_map::Map;
 use hotshard_reader::{Draft, Host, ParcelId, Suspects};
@@ -138,7 +138,7 @@ impl Node {
         self.fail_broken();
     }
 
-    fn take_standing(&mut self, Standing { lease, tables, doubted_from, copy_budget }: Standing) {
+    fn take_standing(&mut self, Standing { lease, tables, wall_bound, copy_budget }: Standing) {
         let ctx = &mut self.ctx;
         let (Some(borrower), Some(borrowed)) = (&mut self.borrower, &mut ctx.borrowed) else {
             return;
@@ -146,8 +146,7 @@ impl Node {
         let held = |(steward, asked)| (steward, Lease { asked: ctx.missed.shown_at(asked) });
         borrowed.leases.clear();
         borrowed.leases.extend(tables.into_iter().filter(|it| it.1 != Moment(0)).map(held));
-        (ctx.lease, ctx.wall_bound) = (lease, WallBound::default());
-        ctx.wall_bound.heard(doubted_from.0.0, ctx.missed.shown_at(doubted_from.1));
+        (ctx.lease, ctx.wall_bound) = (lease, wall_bound.retimed(|at| ctx.missed.shown_at(at)));
         (borrower.copy_budget, borrower.has_leases) = (copy_budget, true);
     }
 
