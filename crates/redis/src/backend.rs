@@ -30,7 +30,7 @@ pub trait Backend {
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
-    /// The Redis ports that cluster clients are to turn to when this one is gone.
+    /// The Redis ports that take cluster clients, with this one first.
     fn standbys(&self) -> Vec<Endpoint> {
         Vec::new()
     }

@@ -1,6 +1,5 @@
 //! The Redis ports of the other nodes, which cluster clients turn to when this one is gone.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -67,27 +66,21 @@ impl Standbys {
         Ok(Self { known, follower: Some((stop, thread)) })
     }
 
+    /// All ports as the map has them, with this node's own first.
     pub fn get(&self) -> Vec<Endpoint> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
-/// The best come first. Nothing while this node is no member, so that its clients still hear of the last ones.
+/// Nothing while this node is no member, so that its clients still hear of the last ones.
 fn look(store: &Store) -> Option<Vec<Endpoint>> {
     let members = store.with_map(|map| map.members.clone())?;
-    let me = store.status().incarnation?;
-    let own = members.get(&me)?;
-    let host = |address: &str| Endpoint::parse(address).map(|it| it.host);
-    let others = members
-        .iter()
-        .filter(|it| it.1.is_active() && it.1.applicant.address != own.applicant.address);
-    let ranked = others.filter_map(|(&id, other)| {
-        let (here, there) = (&own.applicant.address, &other.applicant.address);
-        let endpoint = reachable(here, there, other.applicant.redis_address.as_ref()?)?;
-        // The next in a ring, so that each node stands by for few, and unlikely to fail with this one.
-        Some(((other.rack == own.rack, host(here) == host(there), id < me, id), endpoint))
-    });
-    Some(BTreeMap::from_iter(ranked).into_values().collect())
+    let own = &members.get(&store.status().incarnation?)?.applicant;
+    let active = members.values().filter(|it| it.is_active()).map(|it| &it.applicant);
+    let all = [own].into_iter().chain(active.filter(|it| it.address != own.address));
+    let ports = all.map(|it| reachable(&own.address, &it.address, it.redis_address.as_ref()?));
+    let ports = Vec::from_iter(ports);
+    ports[0].is_some().then(|| ports.into_iter().flatten().collect())
 }
 
 impl Drop for Standbys {

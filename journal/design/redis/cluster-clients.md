@@ -16,7 +16,8 @@ Each was tried with redis-py 7.4, ioredis 6, valkey-glide 2.7 and redis-rs 1.8 a
 | Slots dealt over all nodes | Not built. A batch would be cut into one request for each node, and cross the network twice. |
 | It has every slot, and all others are replicas | redis-py and ioredis go on. Glide asks all that it knows and wants a majority, which never comes. It logged that, and a scan timed out. |
 | The same, with only one replica | Glide goes on, since it chooses freely between two. But redis-rs was stranded by the second kill. Most clients ask only after a failure, when the one replica that they hear of may be the node that has just died. |
-| All replicas, but only one for a client that calls itself Glide | Chosen. Glide asks again every minute, so its one replica stays fresh. |
+| All replicas, but only one for a client that calls itself Glide | It passed twice, and then Glide's connection timed out. Given three nodes to begin with, it still heard three views, and its retries took about the 2 s that it allows. |
+| All replicas. To Glide, every node names the same two, chosen by the client's address | Chosen. The second of the two claims the slots itself, so Glide need not wait for an eviction, and the others outvote it at the start. |
 
 A node learns the others' ports from the map, where each member's row has the address that it gave when it joined.
 

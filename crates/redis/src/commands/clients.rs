@@ -22,7 +22,7 @@ const SUBCOMMANDS: &[&str] = &[
 pub type Roster = BTreeMap<u32, Client>;
 
 pub struct Client {
-    address: Option<SocketAddr>,
+    pub(super) address: Option<SocketAddr>,
     /// The address of this host that it dialled.
     pub(super) local: Option<IpAddr>,
     since: Moment,

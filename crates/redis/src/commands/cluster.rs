@@ -71,16 +71,32 @@ fn require_emulation(context: &Context<'_>) -> Handled {
     }
 }
 
-/// This node, and then its standbys.
+/// The primary, and then the replicas.
 fn nodes(context: &mut Context<'_>) -> Vec<Endpoint> {
-    let facts = context.server.facts;
-    let dialled =
-        context.client().local.map_or("127.0.0.1".into(), |it| it.to_canonical().to_string());
+    let (facts, mut all) = (context.server.facts, (context.server.standbys)());
+    let client = context.client();
+    if client.library.starts_with("Glide") && !all.is_empty() {
+        let remote = client.address.map(|it| it.ip().to_canonical()).filter(|it| !it.is_loopback());
+        let host = remote.map_or(all[0].host.clone(), |it| it.to_string());
+        return agreed_pair(all, &host);
+    }
+    let dialled = client.local.map_or("127.0.0.1".into(), |it| it.to_canonical().to_string());
     let own = facts.advertised.clone().unwrap_or(Endpoint { host: dialled, port: facts.port });
-    // Glide asks every node that it knows, and will not choose among three that disagree.
-    let most = if context.client().library.starts_with("Glide") { 1 } else { usize::MAX };
-    let others = (context.server.standbys)().into_iter().filter(|other| *other != own);
-    [own.clone()].into_iter().chain(others.take(most)).collect()
+    all.splice(..all.len().min(1), [own]);
+    all
+}
+
+/// Valkey-glide asks every node that it knows, and wants a majority unless there are only two. So all name the
+/// same two to a client on this `host`, by rendezvous hashing. Only the second of those claims the slots for itself,
+/// so that it can take over before the first has left the map.
+fn agreed_pair(mut all: Vec<Endpoint>, host: &str) -> Vec<Endpoint> {
+    let own = all[0].clone();
+    all.sort_by_cached_key(|it| (it.host != host, xxh3_128((id_of(it) + host).as_bytes())));
+    if all.get(1) == Some(&own) {
+        all.rotate_left(1);
+    }
+    all.truncate(2);
+    all
 }
 
 fn id_of(Endpoint { host, port }: &Endpoint) -> String {
@@ -155,4 +171,28 @@ fn info(nodes: usize) -> String {
         _ = write!(text, "cluster_{name}:{count}\r\n");
         text
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_nodes_but_the_standby_name_one_pair_and_prefer_the_clients_host() {
+        let all = Vec::from_iter(
+            (1..=5).map(|nth| Endpoint { host: format!("10.0.0.{nth}"), port: 6379 }),
+        );
+        let view = |own: &Endpoint, host| {
+            let others = all.iter().filter(|it| *it != own);
+            agreed_pair([own].into_iter().chain(others).cloned().collect(), host)
+        };
+        let pair = view(&all[2], "10.0.0.3");
+        assert_eq!(pair[0], all[2]);
+        for own in &all {
+            match *own == pair[1] {
+                true => assert_eq!(view(own, "10.0.0.3")[0], *own),
+                false => assert_eq!(view(own, "10.0.0.3"), pair),
+            }
+        }
+    }
 }
