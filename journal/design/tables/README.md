@@ -16,3 +16,4 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [rare-damage](rare-damage.md) | 2027-01-08 | The full rules for damaged records, slots and logs, and for the sizes of tables, in 0.4.0. |
 | [scans-of-keys](scans-of-keys.md) | 2027-01-08 | How `SCAN` lists keys without reading long values. |
 | [loads-that-announce-their-size](loads-that-announce-their-size.md) | 2027-01-09 | How tables grow once for a load, and what a wrong size can cost. |
+| [small-first-tables](small-first-tables.md) | 2027-01-10 | Why a new cluster begins with small tables, and writes the expected ones as drafts. |
