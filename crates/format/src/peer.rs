@@ -51,7 +51,7 @@ impl Head {
     pub const BARE: u8 = 1;
     /// The sender's callers are looking keys up, so bulk work must leave the pool and the processors time.
     pub const LOOKS_UP: u8 = 8;
-    /// Only bulk writes wait for credit.
+    /// Bulk writes are under way, and no others wait for credit.
     pub const BULK: u8 = 128;
 
     #[inline]

@@ -19,8 +19,6 @@ const BULK_TARGET: Duration = Duration::from_millis(10);
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
 const BURST: usize = 4 << 10;
-/// What credit may grow to before anything is completed.
-const FIRST: usize = 32 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,9 +41,9 @@ pub struct Account {
     /// All bytes that were ever answered, modulo 2^32, and when the last were, or the first went out that are owed.
     answered: u32,
     progressed: Moment,
-    /// Whether any write waits in its line, and whether only bulk ones do.
+    /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
-    pub is_bulk: bool,
+    pub is_urgent: bool,
 }
 
 impl Account {
@@ -127,7 +125,8 @@ impl Credit {
         [head.credit, head.owed] =
             [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
-        head.flags |= if account.is_bulk { Head::BULK } else { 0 };
+        let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
+        head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
         head
     }
 
@@ -150,11 +149,11 @@ impl Credit {
             round_trip,
             delay,
         };
-        let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
-        let (target, even) = (target + 2 * lag, part(share, target, MEMORY));
-        // The mean share evens out a full link. And a write may take many round trips, but its queue shows after two.
-        let least = even.max(part(sample.in_flight, target, 2 * (round_trip + target)));
-        grant.control.follow(sample, Aim { target, burst: BURST + even, share: least }, now);
-        grant.most = FIRST + 2 * grant.completed().max(share);
+        let is_greedy = head.has(Head::BULK);
+        let target = if is_greedy { BULK_TARGET } else { LIVE_TARGET } + 2 * lag;
+        let part = part(share, target, MEMORY);
+        let aim = Aim { target, burst: BURST + part, share: part, is_greedy };
+        grant.control.follow(sample, aim, now);
+        grant.most = BURST + grant.completed().max(share);
     }
 }

@@ -40,7 +40,7 @@ impl Origin {
             ("jobs queued for admission", queues),
             ("writes waiting for credit", self.lines.lack_credit()),
             ("large reads queued", self.large.has_queue()),
-            ("shedding batches", self.excess > 0.0),
+            ("shedding batches", self.excess.0 > 0.01),
         ]
     }
 }

@@ -85,8 +85,8 @@ pub struct Origin {
     batches: usize,
     admissions: [Admission; CLASSES],
     quota: Quota,
-    /// The share of batches that the reader refuses for an overload, and the part of a write that is due to be refused.
-    pub excess: f32,
+    /// The share of batches that the reader had lately refused by then, and the part of a write that is due to be refused.
+    excess: (f32, Moment),
     owed_refusals: f32,
     /// As of the last round.
     is_saturated: bool,

@@ -32,6 +32,9 @@ use crate::{Deadline, Done, Job, Ticket};
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
 /// What a write costs in credit beside its length: its framing, and its reply.
 const OVERHEAD: usize = 64;
+/// A lost update costs more than a lost auction. So none is refused for the lookups' sake until, over about this long,
+/// that share of the batches has been.
+const SHEDDING: (Duration, f32) = (Duration::from_secs(1), 0.25);
 /// To refuse any of so few writes under way would relieve nothing.
 const FEW: usize = 16;
 /// So many writes wait for memory together.
@@ -81,13 +84,20 @@ impl Origin {
         self.writes += 1;
     }
 
-    /// In an overload, live writes are refused in the same proportion as batches. They would otherwise take the time of all lookups.
+    /// Takes in the share of batches that the reader refuses, which comes in waves.
+    #[inline]
+    pub fn follow_excess(&mut self, excess: f32, now: Moment) {
+        let passed = now - std::mem::replace(&mut self.excess.1, now);
+        self.excess.0 += (excess - self.excess.0) * passed.div_duration_f32(passed + SHEDDING.0);
+    }
+
+    /// In an overload of lookups, live writes are refused too. They would otherwise take all of the node's time.
     #[inline]
     fn sheds_write(&mut self) -> bool {
-        if self.excess == 0.0 || self.writes < FEW {
+        if self.excess.0 <= SHEDDING.1 || self.writes < FEW {
             return false;
         }
-        self.owed_refusals += self.excess;
+        self.owed_refusals += (self.excess.0 - SHEDDING.1) / (1.0 - SHEDDING.1);
         let sheds = self.owed_refusals >= 1.0;
         self.owed_refusals -= f32::from(sheds);
         sheds

@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use hotshard_client::{Condition, Done, Expiry, Job, Lookups, Write};
 use hotshard_format::write::parse_counter;
 
-use super::bulk::{WINDOW, pump, written};
+use super::bulk::{pump, written};
 use super::unix_now;
 use crate::target::Target;
 
 const POLL: Duration = Duration::from_millis(200);
-/// How often a generator names those that it still waits for.
+/// How often a generator names one that it still waits for.
 const REMINDER: Duration = Duration::from_secs(30);
 
 /// What the generators have finished.
@@ -43,42 +43,40 @@ impl Meeting {
         let mut reminded = Instant::now();
         while !awaited.is_empty() {
             std::thread::sleep(POLL);
-            for (other, came) in self.arrivals(target, seed, &awaited)? {
+            // Many lookups at once would pass for auctions, and the others' loads would yield to them.
+            while let Some(&other) = awaited.first()
+                && let Some(came) = self.arrival(target, seed, other)?
+            {
                 awaited.remove(&other);
                 last = last.max(came);
             }
             if reminded.elapsed() > REMINDER {
-                eprintln!("Waiting for the generators {awaited:?}.");
+                awaited.first().inspect(|other| eprintln!("Waiting for generator {other}."));
                 reminded = Instant::now();
             }
         }
         Ok(Duration::from_secs(last))
     }
 
-    /// Those of `generators` that have come, and when.
-    fn arrivals(
-        self,
-        target: &mut impl Target,
-        seed: u64,
-        generators: &BTreeSet<u32>,
-    ) -> Result<Vec<(u32, u64)>> {
+    /// When a generator came, if it has.
+    fn arrival(self, target: &mut impl Target, seed: u64, index: u32) -> Result<Option<u64>> {
         let begin = |_: &mut _, index| {
             let mut lookups = Lookups::new();
             lookups.push(&self.key(seed, index)).expect("one short key fits");
             (index, Job::Lookups(lookups))
         };
-        let end = |arrivals: &mut Vec<_>, index, done| {
+        let end = |arrival: &mut Option<u64>, _, done| {
             let Done::Lookups(lookups) = done else { unreachable!("a lookup ended as {done:?}") };
             let Ok(found) = lookups.content(0) else { return Ok(false) };
             if let Some(content) = found {
                 let came = parse_counter(content.value).and_then(|it| it.try_into().ok());
-                arrivals.push((index, came.context("a key of the meeting holds no time")?));
+                *arrival = Some(came.context("a key of the meeting holds no time")?);
             }
             Ok(true)
         };
-        let mut arrivals = Vec::new();
-        pump(target, WINDOW, &mut arrivals, generators.iter().copied(), begin, end)?;
-        Ok(arrivals)
+        let mut arrival = None;
+        pump(target, 1, &mut arrival, [index].into_iter(), begin, end)?;
+        Ok(arrival)
     }
 }
 

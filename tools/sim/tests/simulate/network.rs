@@ -17,6 +17,14 @@ fn the_cloud_network_upsets_nothing() {
 }
 
 #[test]
+fn crowded_hosts_refuse_no_update() {
+    let sizes =
+        Sizes { nodes: Some(4), servers: Some(4), auctions: Some(1000), ..Sizes::default() };
+    let tally = assert_passes(4, |seed| Plan::with_links(Links::Crowded, sizes, seed));
+    assert_eq!(tally.figures.of(Request::Update).refused, 0, "{}", tally.figures);
+}
+
+#[test]
 fn loaders_that_fill_their_links_upset_nothing() {
     let tally = assert_passes(12, |seed| Plan::with_links(Links::Full, small(), seed));
     assert!(tally.counts.contains_key("packets that a full port dropped"));

@@ -28,8 +28,11 @@ const HEADROOM: u32 = 12;
 const SPREAD: (u32, u32, u32) = (4, 16, 5);
 /// A path has narrowed if it answers steadily for this long, and still has so many times as much under way.
 const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
-/// A delay that outlasts so many cuts is none of this sender's making.
-const FUTILE_CUTS: u8 = 3;
+/// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
+/// those that share a link would otherwise take each other's queue for distance, in turn.
+const FUTILE_CUTS: (u8, u8) = (3, 16);
+/// Until then, any other keeps one part in so many of its window.
+const DEEPEST_CUT: usize = 8;
 
 #[inline]
 pub fn part(bytes: usize, time: Duration, of: Duration) -> usize {
@@ -57,6 +60,8 @@ pub struct Aim {
     pub burst: usize,
     /// It grows at least as if it had completed so many bytes in each `target`.
     pub share: usize,
+    /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
+    pub is_greedy: bool,
 }
 
 /// The mean fall from one round trip to the next that began after it. A queue that builds or stands has none.
@@ -143,8 +148,8 @@ impl Control {
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
-        // A full window makes a spread of its own, by the packets that it has a port drop.
-        let most = if self.filled < began { target } else { aim.target };
+        // A full port makes a spread of its own, by the packets that it drops.
+        let most = if aim.is_greedy && self.filled >= began { aim.target } else { target };
         match self.excess.and_then(|it| it.uncut) {
             Some(_) => self.spread.last = Default::default(),
             None => self.spread.note(round_trip + delay, began, most, now),
@@ -153,7 +158,8 @@ impl Control {
         let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
         let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
         let needed = part(self.carried, (HEADROOM * (self.base + target)).min(MEMORY), MEMORY);
-        let most = aim.burst + if room.is_zero() { needed } else { needed.max(2 * in_flight) };
+        let needed = if aim.is_greedy { 0 } else { needed };
+        let most = aim.burst + needed.max(if room.is_zero() { in_flight } else { 2 * in_flight });
         self.size = match self.size.checked_sub(most) {
             Some(unused) => most + part(unused, MEMORY, MEMORY + passed),
             None => most.min(self.size + growth),
@@ -198,14 +204,19 @@ impl Control {
         let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + aim.burst);
         let uncut = excess.uncut.unwrap_or((self.size, excess.round_trip));
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
-        let least = if is_first { self.size / 2 } else { 0 };
+        let least = match (is_first, aim.is_greedy) {
+            (true, _) => self.size / 2,
+            (false, false) => uncut.0 / DEEPEST_CUT,
+            (false, true) => 0,
+        };
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
-        if cuts <= FUTILE_CUTS {
+        if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));
         }
         // The wait at the path's end is never distance, and neither is a delay that is still falling.
         if excess.round_trip > (self.base + target).max(uncut.1 * 3 / 4) {
-            (self.base, self.size) = (excess.round_trip, uncut.0);
+            self.base = excess.round_trip;
+            self.size = if aim.is_greedy { self.size } else { uncut.0 };
         }
         *excess = Excess::new(now, 0, None);
     }

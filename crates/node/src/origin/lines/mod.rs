@@ -192,7 +192,7 @@ impl Origin {
             if let Some(session) = ctx.peers.named(steward).and_then(|it| ctx.peers.session(it)) {
                 let account = &mut session.credit.account;
                 account.is_awaited = line.bytes > 0;
-                account.is_bulk = matches!(firsts, [None, None, Some(_)]);
+                account.is_urgent = !matches!(firsts, [None, None, _]);
             }
             line.bytes > 0
         });

@@ -208,3 +208,18 @@ fn the_longest_line_gives_way_when_memory_is_short() {
     rig.run(20, 0, 10);
     assert_eq!(rig.answered.len(), 100);
 }
+
+#[test]
+fn writes_are_shed_only_once_many_batches_have_been_for_long() {
+    let mut rig = Rig::new();
+    let mut refused_in = |millis, excess: fn(u32) -> f32| {
+        rig.refused.clear();
+        for nth in 0..millis {
+            rig.origin.follow_excess(excess(nth), rig.ctx.now);
+            rig.run(1, if rig.origin.jobs.len() < 40 { 20 } else { 0 }, 10);
+        }
+        rig.refused.len()
+    };
+    assert_eq!(refused_in(3000, |nth| f32::from(nth % 1000 < 150)), 0);
+    assert!(refused_in(3000, |_| 0.7) > 20_000);
+}

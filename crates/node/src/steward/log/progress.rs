@@ -61,7 +61,11 @@ impl Log {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
         let target = TARGET + ctx.gathering + 2 * ctx.lag;
-        self.window.follow(sample, Aim { target, burst: long_batch(&ctx.map), share: 0 }, ctx.now);
+        self.window.follow(
+            sample,
+            Aim { target, burst: long_batch(&ctx.map), ..Aim::default() },
+            ctx.now,
+        );
         self.in_flight -= completed;
     }
 
