@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Address;
 use crate::ids::{SegmentId, ShardId};
+use crate::rules::{Rule, upheld};
 
 /// The size of a slot.
 pub const SLOT_BYTES: usize = 24;
@@ -199,7 +200,7 @@ impl Slot {
     /// A slot for each record that it keeps alive. Whoever asks which segments a slot needs must go by these.
     #[inline]
     pub fn parts(self) -> impl Iterator<Item = Self> + Clone {
-        let has_base = self.is_patched();
+        let has_base = self.is_patched() && upheld(Rule::BaseIsLive);
         std::iter::once(self.own()).chain(has_base.then(|| self.base()))
     }
 

@@ -22,7 +22,7 @@ impl Map {
     /// Whether every process can read [patches](hotshard_format::patch), so that stewards may log them.
     #[inline]
     pub fn allows_patches(&self) -> bool {
-        self.globals.cluster_version > ClusterVersion::LATEST
+        self.globals.cluster_version >= ClusterVersion(6)
     }
 }
 

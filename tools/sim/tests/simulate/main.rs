@@ -11,6 +11,7 @@ mod feed;
 mod floors;
 mod frozen;
 mod ids;
+mod large_hashes;
 mod last_index;
 mod links;
 mod network;

@@ -239,6 +239,7 @@ rules! {
     cut_pass_leaves_victims: CutPassLeavesVictims, crate::cleaning::paused_in_passes;
     heir_owes_victims: HeirOwesVictims, crate::cleaning::restless_shards;
     cleaned_as_of_map: CleanedAsOfMap, crate::cleaning::restless_shards;
+    base_is_live: BaseIsLive, crate::large_hashes::among_overwrites;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
     end_after_fence: EndAfterFence, crate::damaged_logs::blank_after_reading_ahead;
