@@ -3,7 +3,7 @@
 use hotshard_sim::*;
 
 use crate::cleaning::{overwrites, overwrites_with_little_memory, restless_shards};
-use crate::script::{assert_passes, assert_reaches, crash, on};
+use crate::script::{assert_passes, assert_reaches, crash, on, plan};
 
 #[test]
 fn random_plans_pass() {
@@ -17,6 +17,21 @@ fn random_plans_pass() {
         }
     });
     assert!(tally.counts["patches"] > 5000, "{:#?}", tally.counts);
+}
+
+/// One write in twenty replaces or deletes the hash, and then it is stored and fetched whole.
+#[test]
+fn a_change_costs_its_steward_and_its_readers_far_less_than_the_hash() {
+    let busy = |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.segment_bytes, plan.setup.tuning.no_reader) = (64 << 10, false);
+        (plan.load.keys, plan.load.rate, plan.load.write_percent) = (3, 3000, 20);
+        plan.with_large_hashes()
+    };
+    let (counts, hash) = (assert_passes(3, busy).counts, busy(0).load.large_hash_bytes as u64);
+    let whole = counts["records"] * hash;
+    assert!(counts["stored_bytes"] < whole / 5, "{counts:#?}");
+    assert!(counts["received_bytes"] < whole, "{counts:#?}");
 }
 
 /// Each hash rests for long enough that the cleaner comes to its patch and to its base.
