@@ -203,15 +203,19 @@ impl<'a> Fields<'a> {
         self.skip(0)
     }
 
-    /// Finds a field, and the place for another value of it.
+    /// Finds a field of a stored hash, and its place.
     #[doc(hidden)]
-    pub fn cut(self, name: &'a [u8]) -> Cut<'a> {
-        let mut rest = self;
-        let Some(field) = self.find_from(&mut rest, name) else {
-            return Cut { field: None, name, before: self.0, after: &[] };
+    pub fn cut(mut self, name: &'a [u8]) -> Cut<'a> {
+        let earliest = take_mark(&mut self.0, EARLIEST);
+        let mut after = self;
+        let Some(field) = self.find_from(&mut after, name) else {
+            return Cut { field: None, name, earliest, others: [self, Self::default()] };
         };
-        let value_at = field.name.as_ptr_range().end.addr() - self.0.as_ptr().addr();
-        Cut { field: Some(field), name, before: &self.0[..value_at], after: rest.0 }
+        let length = field.expires.map_or(0, |_| MARK_BYTES)
+            + encoded_length(field.name)
+            + encoded_length(field.value);
+        let before = Self(&self.0[..self.0.len() - after.0.len() - length]);
+        Cut { field: Some(field), name, earliest, others: [before, after] }
     }
 
     /// Whether there are no fields. A hash that has none does not exist.
@@ -265,27 +269,43 @@ impl<'a> Fields<'a> {
     }
 }
 
-/// A stored hash without the value of one field.
+/// A stored hash without one field.
 #[doc(hidden)]
 pub struct Cut<'a> {
     pub field: Option<Field<'a>>,
     name: &'a [u8],
-    before: &'a [u8],
-    after: &'a [u8],
+    earliest: Option<UnixMillis>,
+    /// Those before it, and those after.
+    others: [Fields<'a>; 2],
 }
 
 impl Cut<'_> {
-    /// The hash with this value. The field keeps its expiry, and a new one has none.
-    pub fn with(&self, value: &[u8]) -> Vec<u8> {
-        let carried = self.name.len() + value.len() + 2 * size_of::<u32>();
-        let mut all = Vec::with_capacity(self.before.len() + carried + self.after.len());
-        all.extend_from_slice(self.before);
-        for part in self.field.is_none().then_some(self.name).into_iter().chain([value]) {
-            append(&serde_bytes::Bytes::new(part), &mut all);
-        }
-        all.extend_from_slice(self.after);
-        all
+    /// The hash with this value and expiry in that place, or with nothing.
+    pub fn with(&self, new: Option<(&[u8], Option<UnixMillis>)>) -> Vec<u8> {
+        let new = new.map(|(value, expires)| Field { name: self.name, value, expires });
+        let [was, is] = [self.field, new].map(|it| it.and_then(|field| field.expires));
+        let of_others = match was.is_some() && was == self.earliest && was != is {
+            true => {
+                self.others.iter().flat_map(|it| it.entries()).filter_map(|it| it.expires).min()
+            }
+            false => self.earliest,
+        };
+        let [before, after] = self.others;
+        let own = new.map_or(0, |it| encoded_length(it.name) + encoded_length(it.value));
+        let length = before.0.len() + own + after.0.len() + 2 * MARK_BYTES;
+        let mut all = FieldsBuf::stored(of_others.into_iter().chain(is).min(), length);
+        all.push_encoded(None, before);
+        all.extend(new);
+        all.push_encoded(None, after);
+        all.0
     }
+}
+
+/// What a name or a value takes together with its length.
+#[doc(hidden)]
+#[inline]
+pub fn encoded_length(part: &[u8]) -> usize {
+    1 + part.len().max(1).ilog2() as usize / 7 + part.len()
 }
 
 #[derive(Clone)]

@@ -6,7 +6,7 @@ use hotshard_format::record::Kind;
 use hotshard_format::time::NotAhead;
 use hotshard_format::write::{Error, Expiry, ExpiryGuard, Outcome, Retimed};
 
-use super::hash::named;
+use super::hash::{named, only_field};
 use super::value::Value;
 use super::{State, TABLE_WORK, Terms, allows, resolve};
 
@@ -37,6 +37,16 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         self.work += TABLE_WORK * given.as_bytes().len();
+        if let Some(only) = only_field(given)
+            && expiry != Expiry::Keep
+            && !terms.has_passed(expiry)
+        {
+            return self.change_field(only.name, terms, |old| {
+                let applies = must_exist != Some(old.is_none());
+                out.number = (applies && old.is_none()).into();
+                Ok(applies.then(|| (only.value.into(), resolve(expiry, None, terms.from))))
+            });
+        }
         let (table, mut fields) = (self.table()?, Vec::new());
         let needs_old = must_exist.is_some() || expiry == Expiry::Keep;
         for field in given.entries() {

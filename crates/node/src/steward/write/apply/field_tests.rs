@@ -19,7 +19,7 @@ proptest! {
     fn a_write_of_one_field_does_the_same_without_a_table(
         stored in proptest::collection::btree_map("[ab]{0,3}", ("[1-9]{1,2}|a{0,600}", 0..5u64), 1..9),
         (name, value, time) in ("[ab]{0,3}", "1{0,200}", 0..5u64),
-        (action, spare) in (0..4, 0..100usize),
+        (action, spare) in (0..7, 0..100usize),
     ) {
         let expiry = |time| (time > 2).then_some(UnixMillis(time));
         let fields = stored.iter().map(|(name, (value, time))| {
@@ -31,6 +31,11 @@ proptest! {
         let write = match action {
             0 => Write::IncrementField { name: name.into(), by: 5 },
             1 => Write::IncrementFieldFloat { name: name.into(), by: "0.5".into() },
+            4 => Write::DeleteFields(FieldsBuf::names([name])),
+            5.. => {
+                let (fields, if_fields) = ([given].into_iter().collect(), (action == 6).then_some(spare % 2 == 0));
+                Write::PutFields { fields, expiry: given.expires.map_or(Expiry::Never, Expiry::At), if_key: None, if_fields }
+            }
             _ => Write::SetFields { fields: [given].into_iter().collect(), replace: action == 2 },
         };
         let value = hash.fields().as_bytes();
@@ -40,7 +45,7 @@ proptest! {
         twin.table().unwrap();
         prop_assert_eq!(state.apply(write.clone(), terms), twin.apply(write, terms));
         prop_assert_eq!((state.content(), state.changed), (twin.content(), twin.changed));
-        prop_assert!(action > 1 || !state.changed || matches!(state.value, Some(Value::Bytes(_))));
+        prop_assert!(!state.changed || !matches!(state.value, Some(Value::Table(_))));
     }
 
     #[test]

@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
 use hotshard_format::feed::Op;
-use hotshard_format::fields::{Field, Fields, FieldsBuf, is_same_name};
+use hotshard_format::fields::{Cut, Field, Fields, FieldsBuf, encoded_length, is_same_name};
 use hotshard_format::glob::Glob;
 use hotshard_format::record::Kind;
 use hotshard_format::time::{NotBehind, UnixMillis};
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
-use super::table::{Table, encoded_length};
+use super::table::Table;
 use super::value::Value;
 use super::{State, TABLE_WORK, Terms, float, resolve};
 
@@ -22,7 +22,7 @@ type Changed<'a> = (Cow<'a, [u8]>, Option<UnixMillis>);
 /// A step of a pattern over one byte takes about as long as copying this many. Each of its elements takes up to 256 steps to prepare.
 const MATCH_WORK: usize = 16;
 
-impl State<'_> {
+impl<'a> State<'a> {
     /// The key's fields, of which an absent key has none.
     pub(super) fn table(&mut self) -> Result<&mut Table, Error> {
         self.check_kind(Kind::Hash)?;
@@ -40,27 +40,36 @@ impl State<'_> {
         (self.value, self.float, self.kind) = (Some(table), None, Kind::Hash);
     }
 
-    /// Sets one field to what `change` makes of it, if anything, and says whether it did. Most groups have one
-    /// write, so the first makes no table unless it changes an expiry.
-    fn change_field<'v>(
+    /// The hash around one field, if it is still as it was stored. Most groups have one write of one field,
+    /// which so needs no table.
+    fn cut<'n>(&mut self, name: &'n [u8]) -> Option<Cut<'n>>
+    where
+        'a: 'n,
+    {
+        let (Kind::Hash, &Some(Value::Bytes(Cow::Borrowed(stored)))) = (self.kind, &self.value)
+        else {
+            return None;
+        };
+        // It is a search and a copy, where a table is also encoded again.
+        self.work += TABLE_WORK / 2 * stored.len();
+        Some(Fields::new(stored).cut(name))
+    }
+
+    /// Sets one field to what `change` makes of it, if anything, and says whether it did.
+    pub(super) fn change_field<'v>(
         &mut self,
         name: &[u8],
         terms: Terms,
         mut change: impl FnMut(Option<Field<'_>>) -> Result<Option<Changed<'v>>, Error>,
     ) -> Result<bool, Error> {
-        if let (Kind::Hash, Some(Value::Bytes(Cow::Borrowed(stored)))) = (self.kind, &self.value) {
-            // It is a search and a copy, where a table is also encoded again.
-            self.work += TABLE_WORK / 2 * stored.len();
-            let cut = Fields::new(stored).cut(name);
-            // A write that changes nothing makes the table, or else each of many would go through the hash.
-            if let Ok(Some((value, expires))) = change(cut.field)
-                && expires == cut.field.and_then(|old| old.expires)
-                && let all = cut.with(&value)
-                && all.len() <= terms.longest_value()
-            {
-                self.value = Some(Value::Bytes(all.into()));
-                return Ok(true);
-            }
+        // A write that changes nothing makes the table, or else each of many would go through the hash.
+        if let Some(cut) = self.cut(name)
+            && let Ok(Some((value, expires))) = change(cut.field)
+            && let all = cut.with(Some((&value, expires)))
+            && all.len() <= terms.longest_value()
+        {
+            self.value = Some(Value::Bytes(all.into()));
+            return Ok(true);
         }
         let table = self.table()?;
         let Some((value, expires)) = change(table.get(name))? else { return Ok(false) };
@@ -118,8 +127,7 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         self.work += TABLE_WORK * given.fields().as_bytes().len();
-        let mut all = given.fields().entries();
-        if let (Some(only), None, Some(Value::Bytes(_))) = (all.next(), all.next(), &self.value) {
+        if let (Some(only), Some(Value::Bytes(_))) = (only_field(given.fields()), &self.value) {
             return self.change_field(only.name, terms, |old| {
                 out.number = old.is_none().into();
                 Ok((replace || old.is_none()).then(|| (only.value.into(), only.expires)))
@@ -138,6 +146,13 @@ impl State<'_> {
 
     /// Returns how many there were.
     pub(super) fn delete_fields(&mut self, names: Fields<'_>) -> Result<usize, Error> {
+        if let Some(cut) = only_field(names).and_then(|only| self.cut(only.name))
+            && let Some(field) = cut.field
+        {
+            self.value = Some(Value::Bytes(cut.with(None).into()));
+            self.note_fields(Op::DeleteFields, [named(field.name)]);
+            return Ok(1);
+        }
         let table = self.table()?;
         let gone = Vec::from_iter(names.iter().map(|it| it.0).filter(|name| table.remove(name)));
         self.note_fields(Op::DeleteFields, gone.iter().copied().map(named));
@@ -199,6 +214,11 @@ impl State<'_> {
         }
         Ok(enough)
     }
+}
+
+pub(super) fn only_field(fields: Fields<'_>) -> Option<Field<'_>> {
+    let mut all = fields.entries();
+    all.next().filter(|_| all.next().is_none())
 }
 
 /// A field of which a note has only the name.

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES, is_same_name};
+use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES, encoded_length, is_same_name};
 use hotshard_format::time::{NotAhead, UnixMillis};
 
 /// Making the index takes about as long as this many searches without it.
@@ -52,11 +52,6 @@ const REMOVED: Span = Span { start: 0, end: 0 };
 
 /// What a place holds: a field, and its expiry time.
 type Version = (Span, Option<UnixMillis>);
-
-/// What a name or a value takes together with its length.
-pub fn encoded_length(part: &[u8]) -> usize {
-    1 + part.len().max(1).ilog2() as usize / 7 + part.len()
-}
 
 impl List {
     #[inline]
