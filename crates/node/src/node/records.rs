@@ -1,5 +1,5 @@
 //! Hands each record that was read to the part that asked for it. A [patch](hotshard_format::patch) is first joined
-//! with its base, so no part sees one.
+//! with its base, unless a key queue has asked for it alone.
 
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::ServerId;
@@ -23,8 +23,8 @@ impl Node {
             return self.origin.start_scanned(ctx, request, attempt, start.map(|(start, _)| start));
         }
         let read = ctx.check_record(server, at, bytes);
-        // A buried patch has let go of its base.
-        let needs_base = || !matches!(reader, Reader::Write(_, slot) if slot.is_buried());
+        // A buried patch has let go of its base, and upkeep may ask for a patch alone.
+        let needs_base = || !matches!(reader, Reader::Write(_, slot) if !slot.is_patched());
         let Some((record, patch)) =
             read.ok().and_then(|it| Some((it, it.as_patch()?))).filter(|_| needs_base())
         else {

@@ -192,6 +192,8 @@ impl Cache {
             cached.idle = cached.idle.saturating_add(visits);
             let limit = match (pressed, cached.sharers.is_empty()) {
                 (true, true) => 1,
+                // A change of a patched hash costs little, unless its base has to be read.
+                (false, true) if !cached.record.get().patch.is_empty() => IDLE_VISITS.1,
                 (true, false) | (false, true) => IDLE_VISITS.0,
                 (false, false) => IDLE_VISITS.1,
             };

@@ -131,13 +131,19 @@ impl WriteStep<'_> {
         if task == Task::Write && !reads_only && self.write_blind()? {
             return Ok(());
         }
-        self.read_records(&found, readings)?;
+        let wanted = match task == Task::Upkeep && !reads_only {
+            true => {
+                &found.iter().map(|&(at, slot)| (at, self.for_upkeep(slot, readings))).collect()
+            }
+            false => &found,
+        };
+        self.read_records(wanted, readings)?;
         if !reads_only {
             self.wait_for_window()?;
         }
         let cached = self.shard.cache.get(self.id.of.tag()).map(|cached| cached.record.clone());
-        let known = found.iter().map(|&(position, slot)| {
-            let record = readings.record(slot).or(slot.is_lost().then_some(None));
+        let known = found.iter().zip(wanted).map(|(&(position, slot), &(_, wanted))| {
+            let record = readings.record(wanted).or(slot.is_lost().then_some(None));
             let record = record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get));
             (position, slot, record.map(|it| if slot.is_buried() { it.buried() } else { it }))
         });

@@ -17,6 +17,7 @@ use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
 use crate::steward::write::change::unasked;
 use crate::steward::write::ids::{Done, Need, Recent, forgetting_time, lost_until};
+use crate::steward::write::work::Readings;
 
 impl WriteStep<'_> {
     /// The most that upkeep adds to the log, or `None` if there is nothing to relocate or expire.
@@ -65,6 +66,21 @@ impl WriteStep<'_> {
             && self.shard.renewal.may_delete
     }
 
+    /// The slot to read. A patch moves or gets its timer without its base, which may be a thousand times as long.
+    pub(super) fn for_upkeep(&self, slot: Slot, readings: Readings<'_>) -> Slot {
+        if !slot.is_patched() || self.is_in_victim(slot.base()) || readings.record(slot).is_some() {
+            return slot;
+        }
+        let sheds = self.sheds_ids() && !self.is_in_victim(slot);
+        let may_change =
+            |it: Record<'_>| it.has_expired(self.ctx.wall) || sheds && !it.ids.is_empty();
+        if readings.record(slot.own()).flatten().is_some_and(may_change) {
+            slot
+        } else {
+            slot.own()
+        }
+    }
+
     /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
     /// A record that is yet to expire gets a timer.
     pub(super) fn relocate_or_expire<'r>(
@@ -109,6 +125,11 @@ impl WriteStep<'_> {
                 self.shard.cleaning.give_up();
                 continue;
             };
+            if record.role == Role::Patch {
+                self.ctx.counters.relocations += 1;
+                self.log_upkeep((position, slot), Some(record), Change::Relocation, is_alone);
+                return Ok(());
+            }
             let mut state = State::of(self.ctx, record);
             self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
             state.take_notes(self.ctx, record.key);
@@ -146,15 +167,25 @@ impl WriteStep<'_> {
             };
             let left = left.map(|it| Record { patch: &patch, ..it }.stored());
             noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
-            self.log(position, slot, left, change, unasked());
-            self.queue.upkeep_has_logged();
-            if is_alone {
-                self.queue.end_upkeep_when_published();
-            }
+            self.log_upkeep((position, slot), left, change, is_alone);
             return Ok(());
         }
         self.queue.end_upkeep(self.shard);
         Ok(())
+    }
+
+    fn log_upkeep(
+        &mut self,
+        (position, old): (u32, Slot),
+        record: Option<Record<'_>>,
+        change: Change,
+        is_alone: bool,
+    ) {
+        self.log(position, old, record, change, unasked());
+        self.queue.upkeep_has_logged();
+        if is_alone {
+            self.queue.end_upkeep_when_published();
+        }
     }
 
     /// Leaves a record as it is, although only `left` of it is needed, until it is moved or there is room.
