@@ -1,15 +1,14 @@
 //! A record held in a node's own memory.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use hotshard_format::record::{Flags, Record, Role};
 use hotshard_format::time::UnixMillis;
 use hotshard_wire::prefetch::prefetch_start;
 
 #[derive(Clone, Debug)]
 pub struct OwnedRecord {
-    /// The key, the value, the patch and the ids. Clones share them, so a write of a long value copies it no sooner.
-    parts: Arc<[u8]>,
+    /// The key, the value, the patch and the ids. Clones share them.
+    parts: Bytes,
     patch_length: u32,
     key_length: u16,
     /// No segment has room for more than three bytes can say.
@@ -40,7 +39,7 @@ impl OwnedRecord {
 
     /// The memory that it takes outside itself.
     pub fn bytes(&self) -> u64 {
-        (self.parts.len() + 2 * size_of::<usize>()).next_multiple_of(16) as u64
+        self.parts.len().max(1).next_multiple_of(16) as u64
     }
 }
 
@@ -48,14 +47,8 @@ impl From<Record<'_>> for OwnedRecord {
     #[inline]
     fn from(record: Record<'_>) -> Self {
         let [value_length @ .., _] = (record.value.len() as u32).to_le_bytes();
-        let all = [record.key, record.value, record.patch, record.ids];
-        let mut parts = Arc::from_iter(std::iter::repeat_n(0, all.iter().map(|it| it.len()).sum()));
-        let mut rest: &mut [u8] = Arc::get_mut(&mut parts).expect("it was just made");
-        for part in all {
-            rest.split_off_mut(..part.len()).expect("there is room for all").copy_from_slice(part);
-        }
         Self {
-            parts,
+            parts: [record.key, record.value, record.patch, record.ids].concat().into(),
             patch_length: record.patch.len() as u32,
             key_length: record.key.len() as u16,
             value_length,
