@@ -20,6 +20,13 @@ groups:
           summary: "{{ $value }} segments and tables are short of a replica, and their number is not falling."
           action: One more failure would lose data. Stop no memory server, and add one if the pool is short of room.
 
+      - alert: HotshardCertificateExpires
+        expr: hotshard_redis_certificate_expiry_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has less than a week left."
+          action: Renew its files, and send SIGHUP.
+
       - alert: HotshardReloadFailed
         expr: hotshard_redis_reload_failed > 0
         labels: { severity: warning }

@@ -6,12 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fmt, fs, io};
 
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-
 use crate::acl::{DEFAULT, Users};
 use crate::limits::STRANGER_BYTES;
 use crate::standbys::Endpoint;
+use crate::tls::Tls;
 
 /// Where the front end listens, and whom it lets in.
 #[derive(Clone, Debug)]
@@ -119,8 +117,8 @@ pub enum ServeError {
     BadAddress(String),
     #[error("cannot listen for Redis clients on {place}: {error}")]
     Listen { place: String, error: io::Error },
-    #[error("cannot read a PEM {what} from {path:?}: {error}")]
-    Pem { what: &'static str, path: PathBuf, error: pem::Error },
+    #[error("cannot use the {what} in {path:?}: {why}")]
+    TlsFile { what: &'static str, path: PathBuf, why: String },
     #[error("cannot use the TLS certificate and key: {0}")]
     Tls(#[from] rustls::Error),
     #[error("cannot start the Redis front end: {0}")]
@@ -162,33 +160,4 @@ impl fmt::Debug for Password {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Password(hidden)")
     }
-}
-
-/// The PEM files that TLS needs.
-#[derive(Clone, Debug)]
-pub struct Tls {
-    /// The server's certificate, followed by any intermediate ones.
-    pub certificate: PathBuf,
-    /// The certificate's private key.
-    pub key: PathBuf,
-}
-
-impl Tls {
-    pub(crate) fn load(&self) -> Result<Arc<rustls::ServerConfig>, ServeError> {
-        let chain = CertificateDer::pem_file_iter(&self.certificate)
-            .and_then(Iterator::collect)
-            .map_err(bad_pem("certificate", &self.certificate))?;
-        let key =
-            PrivateKeyDer::from_pem_file(&self.key).map_err(bad_pem("private key", &self.key))?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        Ok(Arc::new(config))
-    }
-}
-
-fn bad_pem(what: &'static str, path: &Path) -> impl FnOnce(pem::Error) -> ServeError {
-    move |error| ServeError::Pem { what, path: path.into(), error }
 }

@@ -139,6 +139,10 @@ impl Connection {
         self.writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
+    pub fn resume_handshake(&mut self) {
+        (self.readable, self.writable) = (true, true);
+    }
+
     pub fn complete(&mut self, tag: u32, done: Done, now: Moment) {
         if !self.is_cut_off {
             self.schedule.complete(tag, done, now);

@@ -144,13 +144,25 @@ impl<B: Backend> EventLoop<B> {
     fn notice(&mut self, events: &Events) {
         for event in events {
             match event.token() {
-                WAKER => {}
+                WAKER => self.resume_handshakes(),
                 LISTENER => self.accepting = true,
                 SURPLUS => self.surplus.has_news = true,
                 Token(id) => {
                     if let Some(connection) = self.list(id as u32) {
                         connection.notice(event);
                     }
+                }
+            }
+        }
+    }
+
+    fn resume_handshakes(&mut self) {
+        let signer = self.listener.iter().flat_map(|it| &it.tls);
+        for token in Vec::from_iter(signer.flat_map(|(_, signer)| signer.answered.try_iter())) {
+            match token {
+                SURPLUS => self.surplus.has_news = true,
+                Token(id) => {
+                    self.list(id as u32).into_iter().for_each(Connection::resume_handshake)
                 }
             }
         }
@@ -292,8 +304,10 @@ impl<B: Backend> EventLoop<B> {
     }
 
     fn change_credentials(&mut self, Credentials { users, tls }: Credentials) {
-        if let Some(listener) = &mut self.listener {
-            listener.tls = tls;
+        if let Some(((old, _), new)) =
+            self.listener.as_mut().and_then(|it| it.tls.as_mut()).zip(tls)
+        {
+            *old = new;
         }
         self.tell_all(|connection| connection.follow_users(&users));
         self.shared.facts.users = users;

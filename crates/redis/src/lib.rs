@@ -38,12 +38,14 @@ mod standbys;
 mod stats;
 mod stream;
 mod surplus;
+mod tls;
 mod waiting;
 
 pub use acl::Users;
-pub use config::{Config, Password, ServeError, Tls};
+pub use config::{Config, Password, ServeError};
 pub use server::{Server, serve};
 pub use stats::Stats;
+pub use tls::Tls;
 
 #[cfg(test)]
 mod tests;

@@ -14,8 +14,9 @@ use rustix::process::{Resource, getrlimit};
 use rustls::{ServerConfig, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::config::{Config, ServeError, Tls};
+use crate::config::{Config, ServeError};
 use crate::stream::Stream;
+use crate::tls::{Session, Signer};
 
 const BACKLOG: i32 = 1024;
 /// Probes find clients whose host has gone, which would otherwise hold their places for ever.
@@ -23,13 +24,15 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_sec
 
 pub struct Listener {
     tcp: TcpListener,
-    pub tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<(Arc<ServerConfig>, Signer)>,
     unix: Option<(UnixListener, PathBuf)>,
 }
 
 impl Listener {
-    pub fn bind(config: &Config) -> Result<Self, ServeError> {
-        let tls = config.tls.as_ref().map(Tls::load).transpose()?;
+    pub fn bind(
+        config: &Config,
+        tls: Option<(Arc<ServerConfig>, Signer)>,
+    ) -> Result<Self, ServeError> {
         let tcp = bind_tcp(config.listen)
             .map_err(|error| ServeError::Listen { place: config.listen.to_string(), error })?;
         let unix = config.unix_socket.as_ref().map(|path| match bind_unix(path) {
@@ -58,9 +61,9 @@ impl Listener {
         let (socket, _) = self.tcp.accept()?;
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-        let Some(config) = &self.tls else { return Ok(Stream::Tcp(socket)) };
+        let Some((config, signer)) = &self.tls else { return Ok(Stream::Tcp(socket)) };
         let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
-        Ok(Stream::Tls(socket, Box::new(tls)))
+        Ok(Stream::Tls(socket, Session::new(tls, signer)))
     }
 }
 

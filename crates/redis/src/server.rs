@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use hotshard_client::{Store, moment};
@@ -11,12 +11,13 @@ use mio::{Poll, Waker};
 use crate::acl::Users;
 use crate::backend::{Backend, Embedded};
 use crate::commands::Facts;
-use crate::config::{Config, Password, ServeError, Tls};
+use crate::config::{Config, Password, ServeError};
 use crate::connection::Shared;
 use crate::event_loop::{Credentials, EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::{Listener, open_files};
 use crate::standbys::Standbys;
 use crate::stats::Stats;
+use crate::tls::{Signer, Tls};
 
 /// A running front end. Dropping it shuts it down.
 #[must_use = "dropping the server shuts it down"]
@@ -25,6 +26,7 @@ pub struct Server {
     /// As it began.
     config: Config,
     has_secret: bool,
+    certificate_expires: Mutex<Option<i64>>,
     mailbox: Arc<Mailbox>,
     waker: Arc<Waker>,
     thread: Option<JoinHandle<()>>,
@@ -46,11 +48,14 @@ impl Server {
         config: Config,
         backend: impl FnOnce(Arc<Waker>) -> B,
     ) -> Result<Self, ServeError> {
-        let mut listener = Listener::bind(&config)?;
-        let address = listener.address()?;
         let poll = Poll::new()?;
-        listener.register(poll.registry(), LISTENER)?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let identity = config.tls.as_ref().map(Tls::load).transpose()?;
+        let certificate_expires = Mutex::new(identity.as_ref().map(|it| it.expires));
+        let signer = identity.is_some().then(|| Signer::start(waker.clone())).transpose()?;
+        let mut listener = Listener::bind(&config, identity.map(|it| it.config).zip(signer))?;
+        let address = listener.address()?;
+        listener.register(poll.registry(), LISTENER)?;
         let facts = Facts {
             emulates_cluster: config.emulate_cluster,
             advertised: config.advertised()?,
@@ -71,7 +76,15 @@ impl Server {
                 tracing::error!(%error, "the Redis front end has stopped");
             }
         })?;
-        Ok(Self { address, config, has_secret: false, mailbox, waker, thread: Some(thread) })
+        Ok(Self {
+            address,
+            config,
+            has_secret: false,
+            certificate_expires,
+            mailbox,
+            waker,
+            thread: Some(thread),
+        })
     }
 
     /// The TCP address, with the port that the system chose if the configured one was zero.
@@ -88,13 +101,21 @@ impl Server {
     ) -> Result<(), ServeError> {
         let config = Config { password, users, ..self.config.clone() };
         config.check(self.has_secret)?;
-        let tls = config.tls.as_ref().map(Tls::load).transpose()?;
-        let credentials = Credentials { users: config.all_users(), tls };
+        let identity = config.tls.as_ref().map(Tls::load).transpose()?;
+        *self.certificate_expires.lock().unwrap_or_else(PoisonError::into_inner) =
+            identity.as_ref().map(|it| it.expires);
+        let credentials =
+            Credentials { users: config.all_users(), tls: identity.map(|it| it.config) };
         *self.mailbox.credentials.lock().unwrap_or_else(PoisonError::into_inner) =
             Some(credentials);
         // If the wake-up fails, the next sweep sees them.
         _ = self.waker.wake();
         Ok(())
+    }
+
+    /// When the certificate that it serves expires, in seconds since 1970.
+    pub fn certificate_expires(&self) -> Option<i64> {
+        *self.certificate_expires.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The counts as of at most 100 ms ago. Asking never delays a command.

@@ -1,12 +1,13 @@
 //! A client's socket of any kind, read and written without blocking.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use rustls::ServerConnection;
+
+use crate::tls::Session;
 
 /// The place of `tcpi_rcv_wnd`, the window that the client was last offered, in `tcp_info` since Linux 6.2.
 const WINDOW_WORD: usize = 58;
@@ -16,12 +17,15 @@ const OPEN_WINDOW: u32 = 16 << 10;
 pub enum Stream {
     Tcp(TcpStream),
     Unix(UnixStream),
-    Tls(TcpStream, Box<ServerConnection>),
+    Tls(TcpStream, Session),
 }
 
 impl Stream {
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         let both = Interest::READABLE | Interest::WRITABLE;
+        if let Self::Tls(_, tls) = self {
+            tls.token = token;
+        }
         match self {
             Self::Tcp(socket) | Self::Tls(socket, _) => registry.register(socket, token, both),
             Self::Unix(socket) => registry.register(socket, token, both),
@@ -49,12 +53,7 @@ impl Stream {
 
     /// About how many bytes have arrived and are not read. With TLS it may count too many.
     pub fn unread(&mut self) -> usize {
-        let decrypted = match self {
-            Self::Tls(_, tls) => {
-                tls.process_new_packets().map_or(0, |state| state.plaintext_bytes_to_read())
-            }
-            _ => 0,
-        };
+        let decrypted = if let Self::Tls(_, tls) = self { tls.unread() } else { 0 };
         // A socket that cannot say has failed, and brings no more commands.
         rustix::io::ioctl_fionread(self.socket()).unwrap_or(0) as usize + decrypted
     }
@@ -100,44 +99,24 @@ impl Stream {
 
     /// Reads as [`Read::read`] does. `Interrupted` means that nothing came but there may be more.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (socket, tls) = match self {
-            Self::Tcp(socket) => return socket.read(buffer),
-            Self::Unix(socket) => return socket.read(buffer),
-            Self::Tls(socket, tls) => (socket, tls),
-        };
-        if tls.wants_read() {
-            tls.read_tls(socket)?;
-            if let Err(error) = tls.process_new_packets() {
-                // The alert tells the client what was wrong, if it can be sent at once.
-                _ = tls.write_tls(socket);
-                return Err(io::Error::new(ErrorKind::InvalidData, error));
-            }
-        }
-        match tls.reader().read(buffer) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                Err(ErrorKind::Interrupted.into())
-            }
-            result => result,
+        match self {
+            Self::Tcp(socket) => socket.read(buffer),
+            Self::Unix(socket) => socket.read(buffer),
+            Self::Tls(socket, tls) => tls.read(socket, buffer),
         }
     }
 
     /// Whether bytes that [`Stream::write`] took, or a handshake's, are still to be sent.
     pub fn has_unsent(&self) -> bool {
-        matches!(self, Self::Tls(_, tls) if tls.wants_write())
+        matches!(self, Self::Tls(_, tls) if tls.has_unsent())
     }
 
     /// Writes as [`Write::write`] does, after the unsent bytes. It may take none of `bytes`.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let (socket, tls) = match self {
-            Self::Tcp(socket) => return socket.write(bytes),
-            Self::Unix(socket) => return socket.write(bytes),
-            Self::Tls(socket, tls) => (socket, tls),
-        };
-        let taken = tls.writer().write(bytes)?;
-        match tls.write_tls(socket) {
-            Err(error) if taken == 0 => Err(error),
-            // An error comes again at the next call, once the caller knows what was taken.
-            _ => Ok(taken),
+        match self {
+            Self::Tcp(socket) => socket.write(bytes),
+            Self::Unix(socket) => socket.write(bytes),
+            Self::Tls(socket, tls) => tls.write(socket, bytes),
         }
     }
 
@@ -148,8 +127,7 @@ impl Stream {
             Self::Tcp(socket) => socket.shutdown(Shutdown::Write),
             Self::Unix(socket) => socket.shutdown(Shutdown::Write),
             Self::Tls(socket, tls) => {
-                tls.send_close_notify();
-                tls.write_tls(socket).and_then(|_| socket.shutdown(Shutdown::Write))
+                tls.finish(socket).and_then(|()| socket.shutdown(Shutdown::Write))
             }
         };
     }

@@ -16,3 +16,4 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [reads-in-line](reads-in-line.md) | 2027-01-08 | Why a pipeline that read and wrote one key took a round trip for each command. |
 | [cluster-clients](cluster-clients.md) | 2027-01-10 | What a node tells cluster clients, so that they outlive it. |
 | [users](users.md) | 2027-01-10 | Where the users of the Redis port differ from those of Valkey. |
+| [tls-handshakes](tls-handshakes.md) | 2027-01-10 | Why another thread answers the hello of a TLS client. |

@@ -262,6 +262,10 @@ impl Subject for Measured {
             samples.gauge("redis_reload_failed", help, f64::from(port.reload_failed));
             measure_redis(&stats, samples);
         }
+        if let Some(time) = port.server.as_ref().and_then(Server::certificate_expires) {
+            let help = "When the certificate of the Redis port expires, in seconds since 1970";
+            samples.gauge("redis_certificate_expiry_seconds", help, time as f64);
+        }
     }
 }
 

@@ -132,3 +132,36 @@ fn unusable_tls_files_are_named() {
     assert!(start(Tls { key: tls.certificate.clone(), ..tls.clone() }).contains("private key"));
     assert!(start(Tls { certificate: folder.path().join("gone.pem"), ..tls }).contains("gone.pem"));
 }
+
+#[test]
+fn a_renewed_certificate_is_served_after_a_reload_and_a_mismatched_one_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let (tls, old_trust) = certificate(folder.path());
+    let rig = Rig::with(|config| config.tls = Some(tls.clone())).unwrap();
+    let mut open = over_tls(&rig, &old_trust);
+    assert_eq!(open.ask("PING"), "+PONG");
+    assert!(rig.server.certificate_expires().is_some_and(|time| time > 2_000_000_000));
+
+    let old_certificate = fs::read_to_string(&tls.certificate).unwrap();
+    let (_, trust) = certificate(folder.path());
+    let new_certificate = fs::read_to_string(&tls.certificate).unwrap();
+    fs::write(&tls.certificate, &old_certificate).unwrap();
+    assert!(
+        rig.server
+            .reload(None, None)
+            .unwrap_err()
+            .to_string()
+            .contains("belongs to no certificate")
+    );
+    assert_eq!(over_tls(&rig, &old_trust).ask("PING"), "+PONG");
+
+    // As Notepad saves it, and with the server's own certificate last.
+    fs::write(
+        &tls.certificate,
+        format!("\u{feff}{old_certificate}{new_certificate}").replace('\n', "\r\n"),
+    )
+    .unwrap();
+    rig.server.reload(None, None).unwrap();
+    assert_eq!(open.ask("PING"), "+PONG");
+    assert_eq!(over_tls(&rig, &trust).ask("PING"), "+PONG");
+}
