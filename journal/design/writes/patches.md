@@ -43,3 +43,47 @@ It is also folded when base and patch would take a quarter more than the hash, s
 **A patch's update is not packed.** A packed update is completed from its record, and one that is damaged in the replica at hand would give a slot with no base. Once mended, it would point at a base that nothing kept alive.
 
 **The search for an unreadable slot's records** took any later update of the slot as proof that a record was dead. A later patch is no such proof. We found this by going through every use of a slot's segment.
+
+**Upkeep reads a patch without its base.** At first a key queue always joined the two. A victim with 20,000 patches of cold profiles would then have cost 1.6 GB of reads where the cleaner had counted 2 MB. That too was found by reading.
+
+## What it gained
+
+Each row is a dev build on 8 cores of a busy Xeon VM, with four nodes and four servers on links of 400 MB/s. The first two have 40,000 small puts a second beside the hashes, which log 15 MB/s.
+
+| Load | Before | With patches |
+|---|---|---|
+| 4,000 `HINCRBY`s a second on 200 hashes of 110 KB | 340 MB/s logged, and 51 to 56% of other auctions failed | 16 MB/s, and none failed |
+| The same on 2,000 hashes | Not run | 16 MB/s, and none failed |
+| 20,000 `HGET`s and 200 `HINCRBY`s a second on one such hash | One whole fetch for each change and node is 88 MB/s. | The servers sent 38 MB/s in all, with the auctions beside it. |
+
+An increment of one field of 1,000 logs 102 bytes. That of a hash with 8 such fields logs 913, since it is stored whole.
+
+These are medians in µs through the Redis port, from three runs of `hotshard bench operations` on a 32-core EPYC VM. The host withheld much CPU time in the first two. A batch goes to 20 keys. Valkey's is from the third run, and has no replica.
+
+| Command | Hash | One | Valkey | Twenty | Valkey |
+|---|---|---|---|---|---|
+| `HINCRBY` | 375 B | 572, 953, 637 | 24 | 1,297, 2,153, 1,404 | 116 |
+| | 110 KB, 6,000 fields | 879, 1,182, 776 | 103 | 1,990, 2,834, 2,061 | 48 |
+| | 900 KB, 50,000 fields | 2,769, 1,938, 1,486 | 23 | 6,546, 4,297, 3,641 | 123 |
+| `HSETEX` | 375 B | 638, 979, 537 | 31 | 1,268, 2,288, 1,359 | 314 |
+| | 110 KB | 608, 1,275, 694 | 36 | 1,872, 2,724, 1,422 | 200 |
+| | 900 KB | 1,698, 1,547, 1,106 | 24 | 7,700, 5,560, 5,675 | 57 |
+| `HGET` of a cold key | 375 B | 177, 619, 212 | 115 | 316, 604, 484 | 137 |
+| | 110 KB | 229, 580, 390 | 34 | 1,654, 2,433, 1,952 | 80 |
+| | 900 KB | 1,665, 968, 932 | 22 | 13,767, 10,861, 9,317 | 134 |
+
+The library's writes took about as long as the port's. In one pair of dev builds on the Xeon, twenty `HINCRBY`s took 3,828 µs before and 2,043 after at 110 KB, and 34,358 and 4,652 at 900 KB.
+
+With patches alone, twenty of the library's `set_fields_with` still took 13,732 µs at 900 KB, because a write with an expiry made a table of all fields. One field is now set, timed or deleted without that.
+The cache shares a record with the write that reads it, and keeps a patched hash for a minute while it has room. Neither was timed by itself.
+
+The simulator ran 3,230 seeds with `--large-hashes`, under each of its other flags, and none failed. With a base left out of what a slot keeps alive, the first seed fails.
+
+## What still grows with the hash
+
+| What | Cost | What it would take |
+|---|---|---|
+| The steward's time | A search, two copies and a comparison: about 35 µs at 110 KB, and 110 to 220 at 900 KB | An index of the fields that stays in the cache, and edits in place |
+| A write or an `HGET` of a cold key | One read of the base | A directory in the base, with a checksum for each block. Fields lie in the order of their insertion, so it needs about 2 bytes for each. A hash of 5,000 short fields would be an eighth longer, and a write would read 14 KB of 80, in two round trips. |
+| A key that a ledger follows | The feed has the whole value with each change. | After a gap a ledger has no value to apply a change to, and a scan's cannot be ordered against the changes. Stewards would have to learn of every gap and send whole values again. |
+| A pool that is short of room | Each change stores the hash whole. | Counting patches as growth |
