@@ -6,7 +6,9 @@
 //! - Under the target a window grows, as in TCP's slow start but ever less near the target, as in LEDBAT.
 //! - A sender that does not fill its window is never cut. It keeps room for its rate through many times the usual round trip.
 //! - A queue that stands over the target is cut out of a full window at once, as BBR drains its own.
-//! - Cuts that do not shorten it are undone, and the path is taken to be that long.
+//! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
+//!
+//! A *greedy* sender gets no such room and no cut back, since it would fill them at once.
 
 #[cfg(test)]
 mod tests;
@@ -31,8 +33,6 @@ const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
 /// those that share a link would otherwise take each other's queue for distance, in turn.
 const FUTILE_CUTS: (u8, u8) = (3, 16);
-/// Until then, any other keeps one part in so many of its window.
-const DEEPEST_CUT: usize = 8;
 
 #[inline]
 pub fn part(bytes: usize, time: Duration, of: Duration) -> usize {
@@ -92,13 +92,19 @@ struct Excess {
     /// The least, without the delay at the path's end and with it.
     round_trip: Duration,
     with_delay: Duration,
-    /// The cuts that have taken effect, and the window and the round trip before the first.
+    /// The cuts that have taken effect, and how things stood before the first.
     cuts: u8,
-    uncut: Option<(usize, Duration)>,
+    uncut: Option<Uncut>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Uncut {
+    size: usize,
+    round_trip: Duration,
 }
 
 impl Excess {
-    fn new(since: Moment, cuts: u8, uncut: Option<(usize, Duration)>) -> Self {
+    fn new(since: Moment, cuts: u8, uncut: Option<Uncut>) -> Self {
         let (steady, completed) = Default::default();
         let (round_trip, with_delay) = (Duration::MAX, Duration::MAX);
         Self { since, steady, completed, round_trip, with_delay, cuts, uncut }
@@ -202,21 +208,18 @@ impl Control {
         let queued = part(excess.completed, queue, lasted);
         // A cut that has not taken effect yet says nothing of whose the queue is.
         let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + aim.burst);
-        let uncut = excess.uncut.unwrap_or((self.size, excess.round_trip));
+        let uncut =
+            excess.uncut.unwrap_or(Uncut { size: self.size, round_trip: excess.round_trip });
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
-        let least = match (is_first, aim.is_greedy) {
-            (true, _) => self.size / 2,
-            (false, false) => uncut.0 / DEEPEST_CUT,
-            (false, true) => 0,
-        };
+        let least = if is_first { self.size / 2 } else { 0 };
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
         if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));
         }
         // The wait at the path's end is never distance, and neither is a delay that is still falling.
-        if excess.round_trip > (self.base + target).max(uncut.1 * 3 / 4) {
+        if excess.round_trip > (self.base + target).max(uncut.round_trip * 3 / 4) {
             self.base = excess.round_trip;
-            self.size = if aim.is_greedy { self.size } else { uncut.0 };
+            self.size = if aim.is_greedy { self.size } else { uncut.size };
         }
         *excess = Excess::new(now, 0, None);
     }
