@@ -28,3 +28,5 @@ The promise for a late server holds only if the cluster can do without it, but a
 
 A write takes over 400 ms there, and the old rules refused one that had waited 250. With [credit](../../design/overload/credit.md), one seed in twelve still failed, since a line that had not emptied for 0.5 s passed for an overload.
 Once only a wait of 0.5 s did, 96 seeds passed, and the test is no longer expected to fail. A longer flood can still outrun credit, which doubles once in the time of a write.
+
+The test later failed again in one seed of twelve, and was marked so. It passes since [a sender that does not fill its window is never cut](../../design/overload/windows-and-noise.md). The other four seeds were not run again.

@@ -13,3 +13,4 @@ These decisions are about what waits and what is refused when there is too much 
 | [hedge-budget](hedge-budget.md) | 2027-01-10 | Why all that a node asks twice draws on one token bucket, and how long a hedge waits. |
 | [credit](credit.md) | 2027-01-10 | Why writes wait at their origins for credit, and the one rule that sizes every window. |
 | [own-queues](own-queues.md) | 2027-01-10 | Why a node sheds only by its own line, and what twice the capacity gives. |
+| [windows-and-noise](windows-and-noise.md) | 2027-01-10 | Why windows took crowded hosts for queues, and how they tell the two apart now. |

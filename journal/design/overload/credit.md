@@ -69,7 +69,7 @@ On loopback, ten nodes loaded 990,000 keys a second against 1.04M with 0.5.0, an
 ## What is left
 
 - **Crowded hosts now cost updates.** Two hosts at a time lost 80% of their time in short pauses, for 3 s each. In 36 s, 7,363 updates were refused, and 1,854 once the first cut was halved. 0.5.0 refused none, but moved about 500 shards against 15.
-  It was not traced. Such a steward probably shows no prompt round trip for 50 ms, so its credit is cut although it could keep up. Time off the processor could be taken out of the samples.
+  [It was traced later](windows-and-noise.md), and the rule changed. Our guess then: such a steward probably shows no prompt round trip for 50 ms, so its credit is cut although it could keep up. Time off the processor could be taken out of the samples.
 - On a path of 80 ms, growth overshoots for a round trip, and the mean queue is 45 to 48 ms. On short paths it is the target.
 - Credit doubles once in the time of a write. Beside a needed server that is 100 ms late, a long flood could so [still be refused](../../bugs/overload/refusals-beside-a-needed-slow-server.md).
 - What is in flight when a link narrows must still pass it.

@@ -216,10 +216,11 @@ impl Control {
         if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));
         }
-        // The wait at the path's end is never distance, and neither is a delay that is still falling.
-        if excess.round_trip > (self.base + target).max(uncut.round_trip * 3 / 4) {
+        // The wait at the path's end is never distance. A delay that has fallen may be the rest of a queue.
+        if excess.round_trip > self.base + target {
             self.base = excess.round_trip;
-            self.size = if aim.is_greedy { self.size } else { uncut.size };
+            let is_undone = !aim.is_greedy && self.base > uncut.round_trip * 3 / 4;
+            self.size = if is_undone { uncut.size } else { self.size };
         }
         *excess = Excess::new(now, 0, None);
     }

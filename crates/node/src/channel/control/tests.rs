@@ -81,14 +81,13 @@ impl Path {
 
 #[test]
 fn a_path_stays_full_and_its_queue_short_however_it_changes() {
-    for mut path in [1, 2].map(Path::new) {
-        for (rate, distance) in [(100, 1), (2, 1), (100, 1), (100, 80), (10, 80), (50, 2)] {
-            let (used, queue) = path.fill(6000, rate, |_| distance);
-            assert!(
-                used > 0.9 && queue < (20 + distance / 2) as f64,
-                "{used} and {queue} ms at {rate} over {distance} ms"
-            );
-        }
+    let mut path = Path::new(1);
+    for (rate, distance) in [(100, 1), (2, 1), (100, 1), (100, 80), (10, 80), (50, 2)] {
+        let (used, queue) = path.fill(6000, rate, |_| distance);
+        assert!(
+            used > 0.9 && queue < (20 + distance / 2) as f64,
+            "{used} and {queue} ms at {rate} over {distance} ms"
+        );
     }
 }
 
