@@ -15,8 +15,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::engine::Engine;
 use crate::habits::Threads;
+use crate::inlet::Inlet;
 use crate::mailbox::Mailbox;
-use crate::shared::Inlet;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
 pub(crate) const STANDBY: Duration = Duration::from_millis(2);

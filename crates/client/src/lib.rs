@@ -33,6 +33,7 @@ mod give_up;
 mod habits;
 mod hashes;
 mod helm;
+mod inlet;
 #[cfg(all(test, feature = "loom"))]
 mod interleavings;
 mod jobs;

@@ -17,8 +17,9 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::config::address_facing;
+use crate::inlet::Inlet;
 use crate::resolver::Resolver;
-use crate::shared::{Inlet, Shared};
+use crate::shared::Shared;
 
 const LISTENER: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER: Token = Token(usize::MAX - 2);

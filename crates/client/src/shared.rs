@@ -2,21 +2,21 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::task::Wake;
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_link::clock::{self, boot_nanos};
+use hotshard_link::clock::boot_nanos;
 use hotshard_map::Map;
-use hotshard_node::{Lookups, Mirror, Node, Note, Phase, Status, start_by};
+use hotshard_node::{Lookups, Mirror, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
+use crate::inlet::Inlet;
 use crate::mailbox::{Envelope, Mailbox};
 use crate::metrics::Latencies;
 use crate::pile::Pile;
-use crate::queue::{Parcel, Queue};
+use crate::queue::Parcel;
 use crate::sync::{AtomicBool, fence};
 
 /// A change of phase is announced without a lock, so a waiter can miss it, and looks again this often.
@@ -31,42 +31,6 @@ pub(crate) enum Half {
     Member,
     /// The member's [detached reader](hotshard_node::Node::detachable_reader).
     Reader,
-}
-
-/// The way to one engine.
-pub(crate) struct Inlet {
-    pub queue: Queue,
-    /// From the other engine.
-    pub notes: Pile<Vec<Note>>,
-    pub waker: Arc<mio::Waker>,
-}
-
-impl Inlet {
-    pub fn new(waker: Arc<mio::Waker>) -> Self {
-        Self { queue: Queue::new(), notes: Pile::default(), waker }
-    }
-
-    #[inline]
-    pub fn deliver_notes(&self, node: &mut Node) {
-        let mut notes = self.notes.take().flatten().peekable();
-        if let Some(now) = notes.peek().map(|_| clock::now()) {
-            notes.for_each(|note| node.noted(note, now));
-        }
-    }
-
-    pub fn wake(&self) {
-        self.waker.wake().expect("an open eventfd can be written");
-    }
-}
-
-impl Wake for Inlet {
-    fn wake(self: Arc<Self>) {
-        Self::wake(&self);
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        Self::wake(self);
-    }
 }
 
 pub(crate) struct Shared {

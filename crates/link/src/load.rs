@@ -10,6 +10,8 @@ use hotshard_wire::region::FULL_LOAD;
 const SPAN_NANOS: u64 = 10_000_000;
 /// Threads that share a core have filled it when each waits for it for about a fifth of the time, and works for a third.
 const WEIGHT_OF_WAITS: u64 = 3;
+/// A thread is *crowded* if it waits for a core for this share of its time, as a mean over about so many figures.
+const CROWDED: (f32, f32) = (0.1, 32.0);
 
 /// The share of its time for which a loop works, plus that for which it waits for a core that other threads have.
 /// A host that is slow to wake an idle core adds nothing.
@@ -17,6 +19,7 @@ const WEIGHT_OF_WAITS: u64 = 3;
 pub struct Load {
     since: u64,
     worked: u64,
+    waiting: f32,
     /// The thread that last ran the loop, the kernel's account of it if there is one, and its waits so far.
     account: Option<(ThreadId, Option<File>, u64)>,
 }
@@ -26,9 +29,15 @@ impl Load {
     pub fn worked(&mut self, start: u64, end: u64) -> Option<u64> {
         self.worked += end - start;
         let span = Some(end - self.since).filter(|span| *span >= SPAN_NANOS)?;
-        let wanted = self.worked + WEIGHT_OF_WAITS * self.waited();
+        let waited = self.waited();
+        let wanted = self.worked + WEIGHT_OF_WAITS * waited;
+        self.waiting += (waited as f32 / span as f32 - self.waiting) / CROWDED.1;
         (self.since, self.worked) = (end, 0);
         Some(FULL_LOAD.min(wanted / (span / FULL_LOAD)))
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting > CROWDED.0
     }
 
     /// Since the last call, if this thread made that.

@@ -47,7 +47,7 @@ pub struct Period {
     /// A memory server has a link to each member, and a steward one to each server.
     most_links: usize,
     /// It is no shorter than this.
-    pub floor: Duration,
+    floor: Duration,
 }
 
 impl Period {
@@ -86,7 +86,12 @@ impl Period {
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
 
-    pub fn set(&mut self, length: Duration) {
+    pub fn keep_over(&mut self, floor: Duration) {
+        self.floor = floor;
+        self.set(self.length);
+    }
+
+    fn set(&mut self, length: Duration) {
         if !self.is_fixed {
             let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);

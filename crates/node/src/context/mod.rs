@@ -41,6 +41,7 @@ use crate::context::turn::Turn;
 pub struct Borrowed {
     /// Each steward's lease on its tables.
     pub leases: FxHashMap<Incarnation, Lease>,
+    pub members_wall: WallBound,
     /// Encoded questions for owners.
     pub asked: Vec<(Incarnation, Vec<u8>)>,
 }
@@ -109,6 +110,8 @@ impl Context {
     #[inline]
     pub fn doubted_from(&self) -> NotAhead {
         let theirs = self.wall_bound.doubted_from(self.shown());
+        let members = self.borrowed.as_ref().map(|it| it.members_wall.doubted_from(self.shown()));
+        let theirs = members.filter(|it| it.0 > theirs.0).unwrap_or(theirs);
         if theirs.0 > self.wall.0 && upheld(Rule::WallBound) { theirs } else { self.wall }
     }
 

@@ -38,6 +38,11 @@ pub enum Purpose {
     Floor,
     /// The reader's reads.
     Parcel(ParcelId),
+    /// One of the member's frames, which its detached reader has taken along.
+    Carried {
+        link: crate::LinkId,
+        has_swaps: bool,
+    },
     /// Buckets for the steward's index.
     Buckets(Fetch),
     /// Unused slots for one of a new cluster's tables.

@@ -44,6 +44,7 @@ impl Node {
         if !was_ready && !self.ctx.pool.fenced {
             self.life.steward.resume_write_back(&mut self.ctx);
             self.origin.nudge();
+            self.offer_link(server);
         }
         Some(())
     }
@@ -121,6 +122,7 @@ impl Node {
                         .tell(which.into(), &ToCoordinator::Era { asked, server, stamp });
                 }
             }
+            Purpose::Carried { link, has_swaps } => self.carried(link, has_swaps, result),
             Purpose::Floor => life.raiser.word_found(server, result),
             Purpose::Header => life.sweeper.header_read(ctx, server, result),
             Purpose::Recovery(evicted, step) => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hotshard_format::ids::ServerId;
 use hotshard_format::time::Moment;
 use hotshard_map::Map;
 use hotshard_wire::verb::{self, Verb};
@@ -80,6 +81,25 @@ impl<T: Token> Pool<T> {
         }
     }
 
+    pub fn link_to(&self, id: ServerId) -> Option<LinkId> {
+        self.servers[self.position(id)?].dial.open()
+    }
+
+    /// The links whose oldest frame left before that moment, and has made progress since.
+    pub fn progressing(&self, since: Moment) -> impl Iterator<Item = LinkId> {
+        let is_moving = move |it: &&Server<T>| it.pulse.heard > since && it.has_waited_since(since);
+        self.servers.iter().filter(is_moving).filter_map(|server| server.dial.open())
+    }
+
+    /// Closes every link. Unless the next ones are carried, they are dialled at once.
+    pub fn start_afresh(&mut self, is_carried: bool, now: Moment, links: &mut Links) {
+        self.is_carried = is_carried;
+        for at in 0..self.servers.len() {
+            self.close(at, now, links);
+            self.servers[at].dial = Default::default();
+        }
+    }
+
     /// Closes every link, and returns all tokens that have not come back.
     pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<T> {
         (0..self.servers.len()).for_each(|at| self.close(at, now, links));
@@ -98,7 +118,9 @@ impl<T: Token> Pool<T> {
         let heartbeat = self.fence_read();
         for server in &mut self.servers {
             let Some(link) = server.dial.open() else {
-                server.dial.poll(now, &map.servers[&server.id].address, local, links, io);
+                if !self.is_carried {
+                    server.dial.poll(now, &map.servers[&server.id].address, local, links, io);
+                }
                 continue;
             };
             server.follow_delivery(now, || io.undelivered(link));

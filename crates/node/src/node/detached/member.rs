@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
+use hotshard_format::lease::WallBound;
 use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
 use hotshard_map::{Counters, HotKey};
 
-use super::{ForMember, ForReader, Progress, Standing};
+use super::{ForMember, ForReader, LENT, Progress, Standing, is_lent};
 use crate::channel::session::Peer;
 use crate::node::Node;
 use crate::node::departure::Stage;
@@ -22,14 +23,8 @@ const BYTES_FOR_CHANGE: u64 = 4 << 10;
 const HOLD: Duration = Duration::from_secs(3);
 /// How often it is told the leases. Each is renewed when a small part of it has passed.
 const STANDING: Duration = Duration::from_millis(20);
-/// Marks the tickets and the parcels that are the detached reader's.
-const LENT: u64 = 1 << 63;
-
-/// The detached reader's own number for a ticket or a parcel, if it is one of those.
-#[inline]
-pub fn is_lent(number: u64) -> Option<u64> {
-    (number & LENT != 0).then_some(number & !LENT)
-}
+/// Lookups wait for at most this long for the links that are made anew when the reader moves.
+const RELINKING: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -44,7 +39,10 @@ enum State {
 pub struct Lender {
     /// `None` if the node has no second thread.
     pub(super) least_changes: Option<u64>,
+    /// The host has no core for one.
+    is_crowded: bool,
     state: State,
+    pub(super) changed_links: Moment,
     changes: (u64, Rate),
     wanted_until: Moment,
     standing: Every,
@@ -67,6 +65,11 @@ impl Lender {
         self.progress.is_ready
     }
 
+    /// The period of its rounds, or zero if they are not paced.
+    pub fn period(&self) -> Duration {
+        self.progress.period
+    }
+
     pub fn excess(&self) -> f32 {
         self.progress.excess
     }
@@ -82,6 +85,16 @@ impl Lender {
 }
 
 impl Node {
+    /// Takes note of whether the node's thread often waits for a core. A second thread would then only add to that.
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.lender.is_crowded = is_crowded;
+    }
+
+    pub(in crate::node) fn is_relinking(&self) -> bool {
+        let (ctx, changed) = (&self.ctx, self.lender.changed_links);
+        changed != Moment(0) && ctx.now < changed + RELINKING && !ctx.pool.is_known(ctx.now)
+    }
+
     /// Passes an input on, if the reader is detached.
     #[inline]
     pub(in crate::node) fn pass_on(&mut self, note: impl FnOnce(&Self) -> ForReader) {
@@ -99,7 +112,11 @@ impl Node {
         let changes = writes_served + relocations + expirations + repaired_bytes / BYTES_FOR_CHANGE;
         let (before, rate) = &mut lender.changes;
         rate.count(changes - std::mem::replace(before, changes), ctx.now);
-        let least = if lender.state == State::Detached { least / 2 } else { least };
+        let least = match lender.state {
+            State::Detached => least / 2,
+            _ if lender.is_crowded => u64::MAX,
+            _ => least,
+        };
         if rate.per_second() >= least && steward.spare.looks_up(ctx.now) {
             lender.wanted_until = ctx.now + HOLD;
         }
@@ -108,6 +125,7 @@ impl Node {
             && self.life.has_met_pool;
         if !is_wanted {
             self.attach_reader();
+            self.fail_broken();
         } else if lender.state == State::Attached {
             lender.state = State::Detached;
             lender.standing.reset();
@@ -115,6 +133,8 @@ impl Node {
             let spills = self.reader.exchange_spills(Default::default());
             let start = Box::new((ctx.map.clone(), ctx.missed.clone(), spills));
             self.outbox.tell_reader(ForReader::Begin(me, start));
+            self.change_links(true);
+            self.fail_broken();
         }
     }
 
@@ -123,6 +143,7 @@ impl Node {
             self.outbox.tell_reader(ForReader::End);
             self.lender.state = State::Ending;
             self.take_progress(Progress::default());
+            self.change_links(false);
         }
     }
 
@@ -136,12 +157,14 @@ impl Node {
         let is_news = ctx.lease < before || before <= ctx.now && ctx.holds_lease();
         if lender.standing.due(ctx.now, STANDING) || is_news {
             let on_boot_clock = |shown: Moment| shown.before(ctx.missed.total());
+            let mut own_wall = WallBound::default();
+            own_wall.heard(ctx.wall.0, ctx.now);
             let leases = ctx.peers.tables_leases();
             let budget = self.life.steward.copy_budget();
             self.outbox.tell_reader(ForReader::Standing(Standing {
                 lease: ctx.lease,
                 tables: leases.map(|(steward, it)| (steward, on_boot_clock(it.asked))).collect(),
-                wall_bound: ctx.wall_bound.retimed(on_boot_clock),
+                wall_bounds: [ctx.wall_bound.retimed(on_boot_clock), own_wall],
                 copy_budget: budget.saturating_sub(self.reader.copies().bytes()),
             }));
         }
@@ -186,6 +209,8 @@ impl Node {
                     false => self.look_up(ticket, lookups, deadline),
                 }
             }
+            ForMember::Link(link, news) => self.hear_of_link(link, news),
+            ForMember::Fenced => ctx.pool.fenced |= ctx.pool.is_carried,
             ForMember::Suspects(suspects) => ctx.look_into(suspects),
             ForMember::Progress(progress) => {
                 let Counters { lookups_local, lookups_direct, lookups_owner, .. } =

@@ -1,6 +1,6 @@
 //! Gives a busy steward's lookups a thread of their own.
 //!
-//! A *detached reader* is a second [`Node`] in the member's process. It has a reader, a copy of the map and its own links
+//! A *detached reader* is a second [`Node`] in the member's process. It has a reader, a copy of the map and the [connections](carry)
 //! to the pool, but no sessions, coordinators or shards, so the cluster sees one member. The two share no state, and
 //! exchange [`Note`]s.
 //!
@@ -9,6 +9,7 @@
 //! member that confirms a map promises that no later read of its own goes by an older one. The member therefore posts each
 //! map before it confirms it, and the driver delivers notes before any frame that was read after they were posted.
 
+mod carry;
 mod member;
 mod reader;
 
@@ -22,13 +23,24 @@ use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Counters, Delta, HotKey, Map};
 use hotshard_reader::{Spills, Suspects};
 
+pub(super) use self::carry::Carrying;
+use self::carry::News;
+pub(super) use self::member::Lender;
 pub use self::member::WORTH_A_THREAD;
-pub(super) use self::member::{Lender, is_lent};
 pub(super) use self::reader::Borrower;
 use super::Node;
 use crate::channel::missed_time::MissedTime;
 use crate::channel::session::Peer;
-use crate::{Config, Io, Lookups, Ticket};
+use crate::{Config, Io, LinkId, Lookups, Ticket};
+
+/// Marks the member's tickets, parcels and links that stand for the detached reader's.
+const LENT: u64 = 1 << 63;
+
+/// The detached reader's own number for a ticket, a parcel or a link, if it is one of those.
+#[inline]
+pub(super) fn is_lent(number: u64) -> Option<u64> {
+    (number & LENT != 0).then_some(number & !LENT)
+}
 
 /// What a member and its detached reader have for each other.
 pub struct Note(Content);
@@ -50,6 +62,10 @@ pub(super) enum ForReader {
     Done(Ticket, Lookups),
     /// The member has made a report, and wants [`ForMember::Heat`] for its next.
     Reported,
+    /// Frames of verbs for a connection, and the wish to have all such leave at once.
+    Carry(LinkId, Vec<u8>),
+    Hurry,
+    Close(LinkId),
     End,
 }
 
@@ -65,6 +81,9 @@ enum ForMember {
         is_tried: bool,
     },
     Suspects(Suspects),
+    Link(LinkId, News),
+    /// A fence word has named the member.
+    Fenced,
     Progress(Box<Progress>),
     Heat(Vec<(ShardId, u32)>, Vec<HotKey>),
     /// It has no batch left of those that it had at [`ForReader::End`].
@@ -76,7 +95,8 @@ pub(super) struct Standing {
     lease: Moment,
     /// When each steward's lease on its tables was asked for, or earlier.
     tables: Vec<(Incarnation, Moment)>,
-    wall_bound: WallBound,
+    /// How late the wall clocks can be: the other stewards', and the member's own.
+    wall_bounds: [WallBound; 2],
     copy_budget: u64,
 }
 
@@ -101,13 +121,14 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn tell_reader(&mut self, note: ForReader) {
-        use ForReader::{Begin, Done, End, Located};
-        self.is_urgent |= matches!(note, Begin(..) | Located(..) | Done(..) | End);
+        use ForReader::{Begin, Done, End, Hurry, Located};
+        self.is_urgent |= matches!(note, Begin(..) | Located(..) | Done(..) | Hurry | End);
         self.notes.push(Note(Content::ForReader(note)));
     }
 
     fn tell_member(&mut self, note: ForMember) {
-        self.is_urgent |= matches!(note, ForMember::Ask(..) | ForMember::Referred { .. });
+        use ForMember::{Ask, Fenced, Link, Referred};
+        self.is_urgent |= matches!(note, Ask(..) | Referred { .. } | Link(..) | Fenced);
         self.notes.push(Note(Content::ForMember(note)));
     }
 }
@@ -131,6 +152,9 @@ impl Node {
         match content {
             Content::ForReader(note) => self.hear_member(note),
             Content::ForMember(note) => self.hear_reader(note),
+        }
+        if self.ctx.pool.fenced {
+            self.end_life();
         }
     }
 

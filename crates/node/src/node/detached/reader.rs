@@ -10,7 +10,7 @@ use hotshard_map::Map;
 use hotshard_reader::{Draft, Host, ParcelId, Suspects};
 use rustc_hash::FxHashMap;
 
-use super::{ForMember, ForReader, Progress, Standing};
+use super::{ForMember, ForReader, News, Progress, Standing};
 use crate::channel::pool::Pool;
 use crate::context::Borrowed;
 use crate::node::Node;
@@ -24,14 +24,24 @@ pub struct Borrower {
     referred: FxHashMap<Ticket, Option<Lookups>>,
     copy_budget: u64,
     has_leases: bool,
+    /// The member's frames with swaps that have no reply yet.
+    pub(super) swapping: usize,
+    /// Its frames are not to wait for a round.
+    pub is_hurried: bool,
+    ticked: Moment,
     /// It has been told to end, and has not said that it has.
     is_ending: bool,
 }
 
 impl Borrower {
     pub fn new(mirror: Arc<Mirror>) -> Self {
-        let (referred, copy_budget, has_leases, is_ending) = Default::default();
-        Self { mirror, referred, copy_budget, has_leases, is_ending }
+        let (referred, copy_budget, has_leases, swapping, is_hurried, ticked, is_ending) =
+            Default::default();
+        Self { mirror, referred, copy_budget, has_leases, swapping, is_hurried, ticked, is_ending }
+    }
+
+    pub fn awaits_swaps(&self) -> bool {
+        self.swapping > 0
     }
 
     pub fn drafts(&self, mut each: impl FnMut(Ticket, Draft<'_>)) {
@@ -104,6 +114,14 @@ impl Node {
             }
             // The pool has shown that the member is evicted, which the member has yet to learn.
             _ if !ctx.is_member() => {}
+            ForReader::Carry(link, frames) => self.carry(link, &frames),
+            ForReader::Hurry => borrower.is_hurried = true,
+            ForReader::Close(link) => {
+                if let Some(at) = ctx.pool.find(link) {
+                    ctx.pool.close(at, ctx.now, &mut self.links);
+                    self.fail_broken();
+                }
+            }
             ForReader::Delta(delta) => {
                 let touched = Touched::by(delta, &mut ctx.map);
                 self.follow_member(&touched.shards);
@@ -138,7 +156,7 @@ impl Node {
         self.fail_broken();
     }
 
-    fn take_standing(&mut self, Standing { lease, tables, wall_bound, copy_budget }: Standing) {
+    fn take_standing(&mut self, Standing { lease, tables, wall_bounds, copy_budget }: Standing) {
         let ctx = &mut self.ctx;
         let (Some(borrower), Some(borrowed)) = (&mut self.borrower, &mut ctx.borrowed) else {
             return;
@@ -146,20 +164,25 @@ impl Node {
         let held = |(steward, asked)| (steward, Lease { asked: ctx.missed.shown_at(asked) });
         borrowed.leases.clear();
         borrowed.leases.extend(tables.into_iter().filter(|it| it.1 != Moment(0)).map(held));
-        (ctx.lease, ctx.wall_bound) = (lease, wall_bound.retimed(|at| ctx.missed.shown_at(at)));
+        [ctx.wall_bound, borrowed.members_wall] =
+            wall_bounds.map(|it| it.retimed(|at| ctx.missed.shown_at(at)));
+        ctx.lease = lease;
         (borrower.copy_budget, borrower.has_leases) = (copy_budget, true);
     }
 
     /// Closes its links. Each batch that it has is then referred.
     pub(in crate::node) fn stop_reading(&mut self) {
         let ctx = &mut self.ctx;
+        if ctx.pool.fenced {
+            self.outbox.tell_member(ForMember::Fenced);
+        }
         let purposes = ctx.pool.close_all(ctx.now, &mut self.links);
         (ctx.pool, ctx.me, ctx.lease, ctx.borrowed) = Default::default();
         ctx.map.members.keys().for_each(|&owner| self.reader.owner_gone(ctx, owner));
         for purpose in purposes {
             self.origin_purpose(purpose);
         }
-        self.borrower.iter_mut().for_each(|it| it.has_leases = false);
+        self.borrower.iter_mut().for_each(|it| (it.has_leases, it.swapping) = (false, 0));
         self.keep_copies(false);
         self.tell_progress();
     }
@@ -170,6 +193,9 @@ impl Node {
         ctx.scheduler.set_cluster_size(ctx.map.members.len(), ctx.map.servers.len());
         self.health.review(ctx.pool.pulses(), ctx.now);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
+        for link in ctx.pool.progressing(std::mem::replace(&mut borrower.ticked, ctx.now)) {
+            self.outbox.tell_member(ForMember::Link(link, News::Progressed));
+        }
         let budget = borrower.copy_budget * u64::from(ctx.config.tuning.keeps_copies());
         self.reader.age(ctx.now, budget);
         let has_ended = self.reader.is_empty() && std::mem::take(&mut borrower.is_ending);
