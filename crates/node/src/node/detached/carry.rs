@@ -10,6 +10,7 @@ use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, frame};
 
 use super::{Content, ForMember, ForReader, LENT, Note, is_lent};
+use crate::channel::pool::BULKY;
 use crate::context::purpose::Purpose;
 use crate::node::Node;
 use crate::{Done, Io, LinkId, Ticket};
@@ -24,6 +25,27 @@ pub(super) enum News {
     /// A long frame or its reply is on its way.
     Progressed,
     Closed,
+}
+
+/// The member's frames that the reader has.
+#[derive(Default)]
+pub struct Cargo {
+    /// Those that have no reply yet, those of them that have swaps, and those that have not left.
+    frames: usize,
+    swapping: usize,
+    waiting: usize,
+    /// They are not to wait for a round.
+    pub is_hurried: bool,
+}
+
+impl Cargo {
+    pub fn leaves(&mut self) {
+        (self.waiting, self.is_hurried) = (0, false);
+    }
+
+    pub fn awaits_swaps(&self) -> bool {
+        self.swapping > 0 && self.frames > self.waiting
+    }
 }
 
 /// Turns what is meant for a carried link, or bears on one, into notes.
@@ -127,26 +149,38 @@ impl Node {
 
     /// Frames for a connection that has ended are dropped. The member hears of that end.
     pub(super) fn carry(&mut self, link: LinkId, mut frames: &[u8]) {
-        let Some(at) = self.ctx.pool.find(link) else { return };
+        let (Some(at), Some(borrower)) = (self.ctx.pool.find(link), &mut self.borrower) else {
+            return;
+        };
         while let Ok(Some(mut body)) = frame::take(&mut frames, frame::MAX_BODY) {
             let next = || (!body.is_empty()).then(|| Verb::decode(&mut body));
             let verbs: Result<Vec<_>, _> = std::iter::from_fn(next).collect();
             let verbs = verbs.expect("the member sends whole verbs");
             let has_swaps = verbs.iter().any(|verb| matches!(verb, Verb::Swap { .. }));
-            self.borrower.iter_mut().for_each(|it| it.swapping += usize::from(has_swaps));
+            let Cargo { frames, swapping, waiting, .. } = &mut borrower.cargo;
+            (*frames, *waiting) = (*frames + 1, *waiting + 1);
+            *swapping += usize::from(has_swaps);
             self.ctx.pool.push(at, &verbs, Purpose::Carried { link, has_swaps });
         }
         self.ctx.pool_is_due = true;
     }
 
+    /// In paced rounds the member is woken once for all servers' replies. If one is late, it finds the others by itself.
     pub(in crate::node) fn carried(
         &mut self,
         link: LinkId,
         has_swaps: bool,
         result: Option<&[u8]>,
     ) {
-        self.borrower.iter_mut().for_each(|it| it.swapping -= usize::from(has_swaps));
+        let Some(Cargo { frames, swapping, waiting, .. }) =
+            self.borrower.as_mut().map(|it| &mut it.cargo)
+        else {
+            return;
+        };
+        (*frames, *swapping) = (*frames - 1, *swapping - usize::from(has_swaps));
         if let Some(result) = result {
+            let is_paced = !self.ctx.scheduler.own_period(self.ctx.now).is_zero();
+            self.outbox.is_urgent |= frames <= waiting || !is_paced || result.len() >= BULKY;
             let reply = News::Reply([&[DONE], result].concat());
             self.outbox.tell_member(ForMember::Link(link, reply));
         }

@@ -15,8 +15,8 @@ use crate::node::departure::Stage;
 use crate::pace::{Every, Rate};
 use crate::{Done, Job, Ticket};
 
-/// So many changes a second take about a tenth of a core, which is what a second thread and its frames cost.
-pub const WORTH_A_THREAD: u64 = 25_000;
+/// So many changes a second take about a fifth of a core, which is what a second thread and its wake-ups cost.
+pub const WORTH_A_THREAD: u64 = 60_000;
 /// Repair takes as long to copy this much as a change takes.
 const BYTES_FOR_CHANGE: u64 = 4 << 10;
 /// The reader stays detached for this long after the load last called for it. Its copies do not move with it.

@@ -128,7 +128,10 @@ impl Outbox {
 
     fn tell_member(&mut self, note: ForMember) {
         use ForMember::{Ask, Fenced, Link, Referred};
-        self.is_urgent |= matches!(note, Ask(..) | Referred { .. } | Link(..) | Fenced);
+        self.is_urgent |= matches!(
+            note,
+            Ask(..) | Referred { .. } | Link(_, News::Opened(_) | News::Closed) | Fenced
+        );
         self.notes.push(Note(Content::ForMember(note)));
     }
 }

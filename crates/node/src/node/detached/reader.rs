@@ -10,6 +10,7 @@ use hotshard_map::Map;
 use hotshard_reader::{Draft, Host, ParcelId, Suspects};
 use rustc_hash::FxHashMap;
 
+use super::carry::Cargo;
 use super::{ForMember, ForReader, News, Progress, Standing};
 use crate::channel::pool::Pool;
 use crate::context::Borrowed;
@@ -24,10 +25,7 @@ pub struct Borrower {
     referred: FxHashMap<Ticket, Option<Lookups>>,
     copy_budget: u64,
     has_leases: bool,
-    /// The member's frames with swaps that have no reply yet.
-    pub(super) swapping: usize,
-    /// Its frames are not to wait for a round.
-    pub is_hurried: bool,
+    pub cargo: Cargo,
     ticked: Moment,
     /// It has been told to end, and has not said that it has.
     is_ending: bool,
@@ -35,13 +33,8 @@ pub struct Borrower {
 
 impl Borrower {
     pub fn new(mirror: Arc<Mirror>) -> Self {
-        let (referred, copy_budget, has_leases, swapping, is_hurried, ticked, is_ending) =
-            Default::default();
-        Self { mirror, referred, copy_budget, has_leases, swapping, is_hurried, ticked, is_ending }
-    }
-
-    pub fn awaits_swaps(&self) -> bool {
-        self.swapping > 0
+        let (referred, copy_budget, has_leases, cargo, ticked, is_ending) = Default::default();
+        Self { mirror, referred, copy_budget, has_leases, cargo, ticked, is_ending }
     }
 
     pub fn drafts(&self, mut each: impl FnMut(Ticket, Draft<'_>)) {
@@ -115,7 +108,7 @@ impl Node {
             // The pool has shown that the member is evicted, which the member has yet to learn.
             _ if !ctx.is_member() => {}
             ForReader::Carry(link, frames) => self.carry(link, &frames),
-            ForReader::Hurry => borrower.is_hurried = true,
+            ForReader::Hurry => borrower.cargo.is_hurried = true,
             ForReader::Close(link) => {
                 if let Some(at) = ctx.pool.find(link) {
                     ctx.pool.close(at, ctx.now, &mut self.links);
@@ -182,7 +175,7 @@ impl Node {
         for purpose in purposes {
             self.origin_purpose(purpose);
         }
-        self.borrower.iter_mut().for_each(|it| (it.has_leases, it.swapping) = (false, 0));
+        self.borrower.iter_mut().for_each(|it| (it.has_leases, it.cargo) = Default::default());
         self.keep_copies(false);
         self.tell_progress();
     }
