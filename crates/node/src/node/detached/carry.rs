@@ -180,7 +180,8 @@ impl Node {
         (*frames, *swapping) = (*frames - 1, *swapping - usize::from(has_swaps));
         if let Some(result) = result {
             let is_paced = !self.ctx.scheduler.own_period(self.ctx.now).is_zero();
-            self.outbox.is_urgent |= frames <= waiting || !is_paced || result.len() >= BULKY;
+            self.outbox.is_urgent |=
+                frames <= waiting || !is_paced || result.len() >= BULKY as usize;
             let reply = News::Reply([&[DONE], result].concat());
             self.outbox.tell_member(ForMember::Link(link, reply));
         }
