@@ -180,6 +180,21 @@ fn a_kill_loses_one_generator_and_no_answer() {
 }
 
 #[test]
+fn detached_readers_give_every_kind_of_caller_right_answers_through_a_kill() {
+    for caller in ["pipeline", "arm", "tokio"] {
+        in_turn(|dir| {
+            let flags = format!("--caller {caller} --least-changes 0 --dir logs --kill-at 1");
+            let line = format!("storm --keys 20k --rate 10k --duration 4 --warm-up 0 {flags}");
+            assert_eq!(right_report(dir, &line)["lost_generators"], 1);
+            let files = std::fs::read_dir(dir.join("logs")).unwrap().map(|it| it.unwrap().path());
+            let mut logs = files.filter_map(|path| std::fs::read_to_string(path).ok());
+            let has_two_cores = std::thread::available_parallelism().unwrap().get() > 1;
+            assert_eq!(logs.any(|log| log.contains("is_detached=true")), has_two_cores);
+        });
+    }
+}
+
+#[test]
 #[ignore = "needs root, and valkey-server on PATH"]
 fn an_emulated_network_delays_and_loses_the_packets_of_every_store() {
     in_turn(|dir| {

@@ -6,6 +6,9 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::{Counters, Rack};
 use hotshard_reader::Route;
 
+/// So many changes a second take about a fifth of a core, which is what a second thread and its wake-ups cost.
+const WORTH_A_THREAD: u64 = 60_000;
+
 /// What a node needs to join a cluster.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -70,6 +73,10 @@ pub struct Tuning {
     /// testing that path and showing what the reader gains (journal/design/lookups/reader.md).
     #[cfg(feature = "comparisons")]
     pub no_reader: bool,
+    /// Detach the reader from so many changes a second, and with zero even on a crowded host. It is for testing that
+    /// path under a light load, and showing what it gains (journal/design/lookups/two-threads.md).
+    #[cfg(feature = "comparisons")]
+    pub least_changes: Option<u64>,
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
     /// faster when it must.
     pub bulk_bytes_per_second: Option<u64>,
@@ -108,6 +115,14 @@ impl Tuning {
         return !self.no_reader;
         #[cfg(not(feature = "comparisons"))]
         true
+    }
+
+    /// A steward detaches its reader from so many changes a second.
+    pub(crate) fn least_changes(&self) -> u64 {
+        #[cfg(feature = "comparisons")]
+        return self.least_changes.unwrap_or(WORTH_A_THREAD);
+        #[cfg(not(feature = "comparisons"))]
+        WORTH_A_THREAD
     }
 
     pub(crate) fn route(&self) -> Route {

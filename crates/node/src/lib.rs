@@ -30,6 +30,6 @@ pub use hotshard_reader::{Account, Answer, Credit, Draft, Kept, Lookups, Route, 
 pub use job::{Deadline, Done, Entry, Job, Page, Ticket};
 pub use node::Node;
 pub use node::departure::LAST_HAND_OVER;
-pub use node::detached::{Note, WORTH_A_THREAD};
+pub use node::detached::Note;
 pub use node::mirror::Mirror;
 pub use node::trouble::Trouble;

@@ -89,7 +89,10 @@ impl Access {
         ensure!(self.coordinators.is_empty(), "--coordinators is for the library; use --addresses");
         ensure!(self.caller.is_none(), "--caller is for the library");
         ensure!(
-            !self.no_copies && !self.unbatched_invalidations && self.route == LookupRoute::Auto,
+            !self.no_copies
+                && !self.unbatched_invalidations
+                && self.route == LookupRoute::Auto
+                && self.least_changes.is_none(),
             "the comparison switches work only through the library"
         );
         ensure!(self.via != Via::Valkey || !workload.budget_ids, "Valkey has no writes with an id");
@@ -128,6 +131,7 @@ impl Access {
             no_copies: self.no_copies,
             route: self.route,
             unbatched_invalidations: self.unbatched_invalidations,
+            least_changes: self.least_changes,
             bulk_bytes_per_second: dataset.workload.cluster.bulk_bytes_per_second,
             gather: Duration::from_micros(self.gather_us.unwrap_or(0)),
             caller: self.caller,

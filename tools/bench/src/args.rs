@@ -203,6 +203,9 @@ pub struct Access {
     /// For comparison: send each invalidation in a frame of its own
     #[arg(long)]
     pub unbatched_invalidations: bool,
+    /// For comparison: the changes a second from which a steward's lookups get a thread of their own
+    #[arg(long, value_name = "N")]
+    pub least_changes: Option<u64>,
 }
 
 #[derive(Debug, clap::Args)]

@@ -178,7 +178,7 @@ impl World {
         let mirror = Arc::new(Mirror::default());
         let mut node = Node::new(config, mirror.clone(), self.dice.any());
         self.follower_for(n).into_iter().for_each(|follower| node.attach(follower));
-        let reader = node.detachable_reader(self.setup.least_changes);
+        let reader = node.detachable_reader();
         let mut reader = NodeProcess::new(reader, mirror.clone(), None);
         reader.due = Nanos::MAX;
         self.nodes[n] = Some(NodeProcess::new(node, mirror, Some(reader)));

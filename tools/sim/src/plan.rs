@@ -41,8 +41,6 @@ pub struct Setup {
     pub guest: bool,
     pub policy: Policy,
     pub tuning: Tuning,
-    /// A steward detaches its reader from so many changes a second.
-    pub least_changes: u64,
     /// For how long the ids of writes are remembered.
     pub id_memory: Nanos,
     /// The usual one-way delay.

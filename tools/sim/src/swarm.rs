@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_control::Policy;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_node::{Route, Tuning, WORTH_A_THREAD};
+use hotshard_node::{Route, Tuning};
 use hotshard_wire::region::FIRST_EXTENT;
 
 use crate::cuts::Cuts;
@@ -115,7 +115,8 @@ impl Plan {
 
     /// Has nodes detach their readers at this small load too, always or at times.
     pub fn with_detached_readers(mut self) -> Self {
-        self.setup.least_changes = Dice::new(self.seed.rotate_left(48)).pick(&[0, 0, 30, 300]);
+        self.setup.tuning.least_changes =
+            Some(Dice::new(self.seed.rotate_left(48)).pick(&[0, 0, 30, 300]));
         self
     }
 
@@ -234,7 +235,6 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         node_memory: if tight_memory { dice.spread(4 * BUCKET_BYTES, 64 << 10) } else { 4 << 20 },
         policy: dice.pick(&policies[..if copies { 4 } else { 6 }]),
         tuning: tuning(theme, dice),
-        least_changes: WORTH_A_THREAD,
         id_memory: dice.pick(&[2, 3, 4, 60, 60]) * SECOND,
         latency: dice.spread(20 * MICRO, 1500 * MICRO),
         network: None,

@@ -183,6 +183,7 @@ pub fn describe(spec: &Spec, args: &Bench, dataset: &Dataset, conditions: &mut C
         ("shards", json!(spec.shards)),
         ("segment_size", json!(spec.segment_bytes)),
         ("policy", json!(args.shape.policy)),
+        ("least_changes", json!(args.access.least_changes)),
         ("no_copies", json!(args.access.no_copies)),
         ("unbatched_invalidations", json!(args.access.unbatched_invalidations)),
     ];

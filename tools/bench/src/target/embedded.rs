@@ -43,6 +43,7 @@ pub struct NodeSetup {
     pub no_shards: bool,
     pub no_copies: bool,
     pub unbatched_invalidations: bool,
+    pub least_changes: Option<u64>,
     pub bulk_bytes_per_second: Option<u64>,
     pub gather: Duration,
     pub route: LookupRoute,
@@ -68,6 +69,7 @@ impl NodeSetup {
             guest: false,
             no_copies: self.no_copies,
             unbatched_invalidations: self.unbatched_invalidations,
+            least_changes: self.least_changes,
             bulk_bytes_per_second: self.bulk_bytes_per_second,
             gather: self.gather,
             ..self.route.tuning()

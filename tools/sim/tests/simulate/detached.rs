@@ -24,7 +24,7 @@ fn they_pass_with_freezes_and_expiring_fields_too() {
 /// A steward that makes about 200 changes a second, and far more for a while if there is a `flood`.
 fn writing(seed: u64, flood: bool) -> Plan {
     let mut plan = plan(seed);
-    (plan.setup.least_changes, plan.load.span) = (1000, 6 * SECOND);
+    (plan.setup.tuning.least_changes, plan.load.span) = (Some(1000), 6 * SECOND);
     let loader = Fault::Load(Loader { under_way: 16, value_bytes: 20, span: 500 * MILLI });
     plan.scenes = Vec::from_iter(flood.then(|| at(200, Who::Owner, &[(0, Who::Subject, loader)])));
     plan

@@ -209,7 +209,7 @@ fn renew_after_leap_at_a_steward() {
 
 /// The same plan, in which every node that may detach its reader does.
 fn detached(mut plan: Plan) -> Plan {
-    (plan.setup.least_changes, plan.setup.tuning.no_reader) = (0, false);
+    (plan.setup.tuning.least_changes, plan.setup.tuning.no_reader) = (Some(0), false);
     plan
 }
 

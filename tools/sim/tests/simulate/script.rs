@@ -29,7 +29,6 @@ pub fn plan(seed: u64) -> Plan {
             no_reader: seed % 5 == 4,
             ..Tuning::default()
         },
-        least_changes: hotshard_node::WORTH_A_THREAD,
         id_memory: 60 * SECOND,
         latency: 100 * MICRO,
         network: None,

@@ -15,8 +15,6 @@ use crate::node::departure::Stage;
 use crate::pace::{Every, Rate};
 use crate::{Done, Job, Ticket};
 
-/// So many changes a second take about a fifth of a core, which is what a second thread and its wake-ups cost.
-pub const WORTH_A_THREAD: u64 = 60_000;
 /// Repair takes as long to copy this much as a change takes.
 const BYTES_FOR_CHANGE: u64 = 4 << 10;
 /// The reader stays detached for this long after the load last called for it. Its copies do not move with it.
@@ -37,9 +35,8 @@ enum State {
 
 #[derive(Default)]
 pub struct Lender {
-    /// `None` if the node has no second thread.
-    pub(super) least_changes: Option<u64>,
-    /// The host has no core for one.
+    pub(super) has_reader: bool,
+    /// The host has no core for a second thread.
     is_crowded: bool,
     state: State,
     pub(super) changed_links: Moment,
@@ -107,14 +104,17 @@ impl Node {
     /// Detaches the reader or takes it back, as the load has it.
     pub(in crate::node) fn review_reader(&mut self) {
         let (ctx, lender, steward) = (&self.ctx, &mut self.lender, &self.life.steward);
-        let Some(least) = lender.least_changes else { return };
+        if !lender.has_reader {
+            return;
+        }
         let Counters { writes_served, relocations, expirations, repaired_bytes, .. } = ctx.counters;
         let changes = writes_served + relocations + expirations + repaired_bytes / BYTES_FOR_CHANGE;
         let (before, rate) = &mut lender.changes;
         rate.count(changes - std::mem::replace(before, changes), ctx.now);
+        let least = ctx.config.tuning.least_changes();
         let least = match lender.state {
             State::Detached => least / 2,
-            _ if lender.is_crowded => u64::MAX,
+            _ if lender.is_crowded && least > 0 => u64::MAX,
             _ => least,
         };
         if rate.per_second() >= least && steward.spare.looks_up(ctx.now) {
@@ -237,7 +237,7 @@ impl Node {
         let is_ready = progress.is_ready;
         self.ctx.scheduler.keep_step(progress.period, self.ctx.now);
         if std::mem::replace(&mut self.lender.progress, progress).is_ready != is_ready {
-            tracing::debug!(is_detached = is_ready, "lookups change threads");
+            tracing::info!(is_detached = is_ready, "lookups change threads");
             self.keep_copies(!is_ready);
             self.mirror.set_detached(is_ready);
         }

@@ -26,7 +26,6 @@ use hotshard_reader::{Spills, Suspects};
 pub(super) use self::carry::Carrying;
 use self::carry::News;
 pub(super) use self::member::Lender;
-pub use self::member::WORTH_A_THREAD;
 pub(super) use self::reader::Borrower;
 use super::Node;
 use crate::channel::missed_time::MissedTime;
@@ -138,10 +137,10 @@ impl Outbox {
 
 impl Node {
     /// Makes this node's detached reader, which the driver is to poll on another thread. It stays idle unless the node has
-    /// both lookups and, as a steward, `least_changes` a second. [`Mirror::is_detached`](crate::Mirror::is_detached) says
+    /// both lookups and, as a steward, many changes to make. [`Mirror::is_detached`](crate::Mirror::is_detached) says
     /// which of the two is to get new lookups. Either answers any that it is given.
-    pub fn detachable_reader(&mut self, least_changes: u64) -> Self {
-        self.lender.least_changes = Some(least_changes);
+    pub fn detachable_reader(&mut self) -> Self {
+        self.lender.has_reader = true;
         let config = Config { coordinators: vec![], memory_budget: 0, ..self.ctx.config.clone() };
         let mut reader = Self::new(config, Arc::default(), 0);
         reader.ctx.config.memory_budget = self.ctx.config.memory_budget;
