@@ -26,6 +26,7 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [server-under-real-traffic](server-under-real-traffic.md) | 2027-01-08 | Where a memory server's time goes under `auction`, and twenty designs that gained nothing. |
 | [tuning-the-reader](tuning-the-reader.md) | 2027-01-08 | How the reader came to pass 2M with 40 bidders, and what holds it there. |
 | [one-thread](one-thread.md) | 2027-01-08 | Why a thread that waits for its pipeline runs the node, and when it does not. |
+| [two-threads](two-threads.md) | 2027-01-10 | Why a busy steward detaches its reader, and why its verbs ride in that reader's frames. |
 | [hand-off](hand-off.md) | 2027-01-08 | What a job costs between its caller and the node, and a second try at the generator. |
 | [cold-caches](cold-caches.md) | 2027-01-08 | What a lookup costs when every line is a miss, and why batches took a third round trip. |
 | [tuning-the-rounds](tuning-the-rounds.md) | 2027-01-08 | The period's rule once lookups were cheap, the trials that gained nothing, and where the CPU goes. Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md). |

@@ -44,3 +44,17 @@ With its own thread, the node keeps its best rate. That run at 6M ended 102 writ
 The generator itself dropped 786,000 requests. It drops an auction that is 0.9 s late but an update only at 1.8 s, so updates take the thread. 0.5.0 refused more of them, by the same rule that mistook jitter.
 
 A node could count a thread that never sleeps as a standing queue, or a caller could say how late its requests already are. Neither was tried, and nothing was run at full shape.
+
+## A driving caller gets half of its thread
+
+A caller that has brought new requests with every call for 20 ms, and has never waited, is behind. Each turn of the node is then followed by as much time for the caller, up to 1 ms (`client/src/catching_up.rs`).
+So the backlog moves into the node's line, where the rules above see it. That needs no second thread, and also holds for `drive` and on one core.
+
+Two runs each in turn, in the shape above with 6M offered, for 4 s in test builds on a busy machine:
+
+| | Lookups, in thousands a second | Updates | Updates that ended as unknown |
+|---|---|---|---|
+| Before | 1,750 and 1,560 | 345 and 372 | 24,255 and 836 |
+| After | 3,210 and 3,160 | 366 and 308 | 0 and 0 |
+
+The auctions that are answered still take about a second, since the generator's own backlog does not clear at this rate.

@@ -8,6 +8,7 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. Partly replaced by [one-judge](one-judge.md). |
 | [slow-nodes](slow-nodes.md) | 2027-01-06 | Why a slow node gives up every shard, and what limits copies at 40 nodes. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
+| [releasing-stewards](releasing-stewards.md) | 2027-01-10 | When stewards are called and released, and why shards are not pooled to have fewer. |
 | [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. Partly replaced by [largest-group](largest-group.md). |
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |

@@ -5,7 +5,6 @@ use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 
 use crate::host::Host;
-use crate::node::Output;
 use crate::plan::Cue;
 use crate::world::World;
 
@@ -13,9 +12,8 @@ impl World {
     pub(crate) fn cues(&mut self, n: usize) -> Vec<Cue> {
         let mut cues = Vec::new();
         let Some(process) = &mut self.nodes[n] else { return cues };
-        for output in process.unsent() {
-            let Output::Frame(link, body) = output else { continue };
-            match process.socket(*link).map(|socket| self.net.remote(socket)) {
+        for (socket, body) in process.unsent_frames() {
+            match socket.map(|socket| self.net.remote(socket)) {
                 Some(Host::Server(_)) => cues.extend(verbs(body).filter_map(verb_cue)),
                 Some(Host::Coordinator(_)) => {
                     if let Ok(ToCoordinator::Propose(_, proposals)) = postcard::from_bytes(body) {

@@ -134,11 +134,17 @@ impl NodeProcess {
         [self].into_iter().chain(reader).map(|it| &it.node).filter(|node| node.has_seat())
     }
 
-    pub fn unsent(&self) -> impl Iterator<Item = &Output> {
-        self.unsent.0.iter()
+    /// Of both threads.
+    pub fn unsent_frames(&self) -> impl Iterator<Item = (Option<SocketId>, &Vec<u8>)> {
+        [self].into_iter().chain(self.reader.as_deref()).flat_map(|thread| {
+            thread.unsent.0.iter().filter_map(|output| match output {
+                Output::Frame(link, body) => Some((thread.socket(*link), body)),
+                _ => None,
+            })
+        })
     }
 
-    pub fn socket(&self, link: LinkId) -> Option<SocketId> {
+    fn socket(&self, link: LinkId) -> Option<SocketId> {
         self.sockets.get(&link).copied()
     }
 
@@ -291,8 +297,8 @@ impl World {
             self.run_ledger_disk();
             self.check_exclusive(n);
             self.check_writer(n);
-            self.watch_for_cues(n);
         }
+        self.watch_for_cues(n);
         if self.runs(n, half) {
             self.send_output(n, half, usize::MAX);
             self.exit_if_left(n);
@@ -336,6 +342,12 @@ impl World {
         let unsent = self.nodes[n].as_ref().map_or(0, |process| process.unsent.0.len());
         let most = self.dice.below(unsent + 1);
         self.send_output(n, Half::Member, most);
+        if let Some(unsent @ 1..) =
+            self.nodes[n].as_mut().map(|it| it.half(Half::Reader).unsent.0.len())
+        {
+            let most = self.dice.below(unsent + 1);
+            self.send_output(n, Half::Reader, most);
+        }
     }
 
     fn send_output(&mut self, n: usize, half: Half, most: usize) {
