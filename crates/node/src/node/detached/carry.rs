@@ -106,10 +106,9 @@ impl Node {
             return;
         }
         let period = self.lender.period();
-        let can_wait = !(is_urgent || period.is_zero() || period > LONGEST_WAIT)
-            && !(pool.is_laden() || pool.holds_up_lookups() || self.ctx.proofs.is_wanted())
-            && self.is_calm();
-        if !can_wait {
+        let is_round_near = !period.is_zero() && period <= LONGEST_WAIT;
+        let is_awaited = is_urgent || pool.holds_up_lookups() || self.ctx.proofs.is_wanted();
+        if is_awaited || pool.is_laden() || !is_round_near || !self.is_calm() {
             self.outbox.tell_reader(ForReader::Hurry);
         }
     }
