@@ -164,6 +164,9 @@ struct Writer<'a> {
     flights: FxHashMap<u64, Flight>,
     retries: VecDeque<(Instant, u64)>,
     held_bytes: usize,
+    /// When a row last ended. Refusals count against the cluster only from then, since a new one's shards
+    /// get their large tables one after another.
+    served: Instant,
     live: Live<'a>,
     in_doubt: &'a InDoubt,
     began: UnixMillis,
@@ -190,6 +193,7 @@ pub fn run(
         flights,
         retries,
         held_bytes,
+        served: Instant::now(),
         live,
         in_doubt,
         began: now(),
@@ -214,6 +218,9 @@ pub fn run(
         // A pass with nothing else in it lets the cache misses overlap.
         black_box(results.iter().filter(|(hash, _)| writer.flights[hash].held.is_plain).count());
         results.drain(..).try_for_each(|(hash, done)| writer.finish(hash, done))?;
+        if !writer.fates.is_empty() {
+            writer.served = Instant::now();
+        }
         for (hash, fate, was_absent) in writer.fates.drain(..) {
             writer.census.add_row(hash, fate, was_absent);
         }
@@ -308,6 +315,9 @@ impl Writer<'_> {
                 return Ok(());
             }
             Err(error) => {
+                if error == Error::TryAgain {
+                    flight.failing_since = flight.failing_since.map(|it| it.max(self.served));
+                }
                 allow_retry(error, &mut flight.failing_since)
                     .with_context(|| format!("cannot store {}", quoted(&flight.held.row().key)))?;
                 flight.is_in_doubt |= error == Error::Unknown;

@@ -4,10 +4,12 @@
 //! is sent in between makes the next link wait for two syncs. So there, entries go one at a time, and
 //! each waits briefly for the answers to the last, or longer for a link that is known to be coming.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::lateness::DISK_SLACK;
+use hotshard_map::Proposal;
 
 use crate::clock::Awake;
 use crate::command::{Command, Step};
@@ -50,6 +52,8 @@ struct Flight {
 #[derive(Debug)]
 pub(super) struct Batcher {
     queue: VecDeque<Step>,
+    /// The sweeps in the queue. After an eviction, every member proposes that of every server.
+    sweeps: BTreeSet<(ServerId, MapVersion)>,
     /// When the queue may go: at once, unless all its steps are routine.
     due: Awake,
     flights: Vec<Flight>,
@@ -68,6 +72,7 @@ impl Batcher {
     pub fn new(first_tag: u64) -> Self {
         Self {
             queue: VecDeque::new(),
+            sweeps: BTreeSet::new(),
             due: Awake::default(),
             flights: Vec::new(),
             last_tag: first_tag,
@@ -96,11 +101,12 @@ impl Batcher {
 
     /// For a step that may wait until `gap` after the last entry.
     pub fn push_routine(&mut self, step: Step, gap: Duration) {
+        if self.queue.len() == QUEUE || sweep(&step).is_some_and(|it| !self.sweeps.insert(it)) {
+            return;
+        }
         let due = self.emptied.map_or(Awake::default(), |at| at + gap + self.extra_gap);
         self.due = self.due.min(due);
-        if self.queue.len() < QUEUE {
-            self.queue.push_back(step);
-        }
+        self.queue.push_back(step);
     }
 
     /// How much longer steps are held, if any may be.
@@ -145,6 +151,7 @@ impl Batcher {
             || (now >= self.due && self.flights.len() < IN_FLIGHT && !self.spares_disk(now))
         {
             steps.extend(self.queue.drain(..self.queue.len().min(STEPS_IN_ENTRY)));
+            steps.iter().filter_map(sweep).for_each(|it| _ = self.sweeps.remove(&it));
         }
         if steps.is_empty() {
             return None;
@@ -167,9 +174,32 @@ impl Batcher {
     }
 }
 
+fn sweep(step: &Step) -> Option<(ServerId, MapVersion)> {
+    let Step::Proposal(_, Proposal::Swept { server, version }) = *step else { return None };
+    Some((server, version))
+}
+
 #[cfg(test)]
 mod tests {
+    use hotshard_format::ids::Incarnation;
+
     use super::*;
+
+    #[test]
+    fn a_recovery_does_not_wait_behind_every_members_sweep_of_every_server() {
+        let (mut batcher, version) = (Batcher::new(0), MapVersion(9));
+        for _ in 0..2 {
+            for (member, server) in
+                (0..400).flat_map(|it| (0..200).map(move |at| (it, ServerId(at))))
+            {
+                batcher
+                    .push(Step::Proposal(Incarnation(member), Proposal::Swept { server, version }));
+            }
+            batcher.push(Step::Unkeep);
+            let steps = batcher.next(Vec::new(), Awake::default()).unwrap().steps;
+            assert_eq!((steps.len(), steps.last()), (201, Some(&Step::Unkeep)));
+        }
+    }
 
     #[test]
     fn on_a_slow_disk_an_answer_shares_the_next_sync_with_whatever_waits() {

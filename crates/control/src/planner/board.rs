@@ -9,7 +9,6 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::Pressure;
 use crate::reports::Reports;
 use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
@@ -20,6 +19,19 @@ use crate::view::View;
 pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 /// The most bytes of tables that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
+
+/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pressure {
+    pub base: f64,
+    pub slope: f64,
+}
+
+impl Pressure {
+    pub fn at(self, load: f64) -> f64 {
+        self.base + self.slope * load
+    }
+}
 
 /// A member that is not being evicted.
 #[derive(Debug, Default)]

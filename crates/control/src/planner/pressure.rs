@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use hotshard_format::ids::Incarnation;
 use hotshard_map::Report;
 
-use super::board::{Board, Node, Piece};
+use super::board::{Board, Node, Piece, Pressure};
 use super::heat::Heat;
 use crate::reports::Reports;
 
@@ -43,19 +43,6 @@ const MEDIAN_CHANGE: f64 = 0.95;
 /// A shard with less than this share of the mean shard's load stays. Such shards are all that can
 /// move when no node has room for another table, and dozens of them would relieve nothing.
 const SLIGHT: f64 = 0.25;
-
-/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Pressure {
-    base: f64,
-    pub slope: f64,
-}
-
-impl Pressure {
-    pub fn at(self, load: f64) -> f64 {
-        self.base + self.slope * load
-    }
-}
 
 /// The logarithm of a node's busy time for a unit of work, where zero is usual.
 #[derive(Clone, Copy, Debug, Default)]

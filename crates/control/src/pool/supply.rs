@@ -1,6 +1,7 @@
 //! How many more segments the pool can give, and how many of them are held back.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Domain, LEAST_SPARES, Map, Tables};
@@ -192,12 +193,18 @@ impl Pool {
 
     /// The usable server whose loss would take the most room.
     pub fn largest(&self, map: &Map) -> Option<ServerId> {
-        let left = |lost| {
+        let all =
+            sums(self.usable_rows(map).map(|(id, _, row)| (row.domain(id), [row.region_bytes])));
+        let (domains, mut known) = (BTreeMap::from_iter(all), BTreeMap::new());
+        // Most servers are alike, and what is left depends only on the sizes of one and of its domain.
+        let mut left = |lost, size: u64| {
             let others = self.usable(map).map(|(id, ..)| id).filter(|id| *id != lost);
-            Reverse(pairs(regions(map, others).into_iter()))
+            let known = known.entry((domains[&map.domain_of(lost)], size));
+            Reverse(*known.or_insert_with(|| pairs(regions(map, others).into_iter())))
         };
-        let loss =
-            |&(id, _, size): &(ServerId, _, u64)| (self.homeless_bytes(&[id], map), left(id), size);
+        let loss = |&(id, _, size): &(ServerId, _, u64)| {
+            (self.homeless_bytes(&[id], map), left(id, size), size)
+        };
         self.usable(map).max_by_key(loss).map(|(id, ..)| id)
     }
 
