@@ -181,7 +181,7 @@ impl Rig {
             let awaited = self.nodes[0].0.lock().node.map.globals.awaited;
             self.until("the barriers pass", |node| node.map.globals.settled >= awaited);
         });
-        println!("  every node has the shards dealt out, and the barriers passed: {took:.0?}");
+        println!("  every node has the shards dealt out, and the barriers passed: {took:.1?}");
         thread::sleep(Duration::from_secs(1));
         server.inspect(|nth| self.world.lock().servers[*nth].answers = true);
         if leader.is_some() {

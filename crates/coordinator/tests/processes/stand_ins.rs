@@ -131,8 +131,15 @@ impl Life {
         }
         let messages = self.node.step(now, &mut world.lock());
         self.go_on_with_survey();
+        // A real node sweeps once in a while, and the model at each step.
+        let sweeps = messages.iter().any(|(_, it)| matches!(it, ToCoordinator::Report(..)));
         for (id, mut message) in messages {
-            if self.links[id].is_some() {
+            if let ToCoordinator::Propose(_, all) = &mut message {
+                all.retain(|it| sweeps || !matches!(it, Proposal::Swept { .. }));
+            }
+            if self.links[id].is_some()
+                && !matches!(&message, ToCoordinator::Propose(_, all) if all.is_empty())
+            {
                 self.enlarge(&mut message);
                 self.links[id].take_if(|link| link.send(&message).is_err());
             }
