@@ -26,6 +26,8 @@ They only had to learn to skip their pace for this draft while no live request c
 Two things were easy to miss. A small table needs the [generation](scan-cursors.md) of the size that it will grow to, or a scan could meet one size twice. And adopting a draft must clear the mark of
 unwritten tables, or the steward would swap through the whole large table after all.
 
+A third showed only on slow links. With four servers of 35 MB/s, the last small table was written after 31 s, because the drafts had filled the links. Drafts now wait until no table is unwritten.
+
 ## What it gained
 
 Ten generators and 12 servers shared 8 cores, with 4,096 shards and `--expected-keys 100000000`. Each row is one run of the tests' build, read every 4 s.

@@ -260,7 +260,9 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
         && (space.has_room() || space == Space::Full && stays(ctx));
     // Nobody knows where a lost slot would belong in a table of another size.
     let resizes = (grows || shrinks) && !shard.index.has_lost_slots();
-    (resizes || lacks_a_replica(ctx, shard) || row.draft.is_some())
+    // A new cluster's drafts would take the links from its first tables, for which all writes wait.
+    let has_draft = row.draft.is_some() && ctx.map.unwritten_shards().next().is_none();
+    (resizes || lacks_a_replica(ctx, shard) || has_draft)
         && readable
         && shard.index.awaited().len() == 0
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
