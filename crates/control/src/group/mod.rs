@@ -26,6 +26,8 @@ use crate::stock::Stock;
 use choice::Choice;
 use search::{Candidate, Servers};
 
+/// A review goes over all members several times, so reviews are this far apart for each, and half a tick at least.
+const REVIEW_GAP: Duration = Duration::from_micros(50);
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
 /// The same for one that is cut from a peer or from the pool. Its shards are stalled meanwhile, and
@@ -301,7 +303,7 @@ impl Group {
         if now < self.next_review {
             return;
         }
-        self.next_review = now + TICK / 2;
+        self.next_review = now + (REVIEW_GAP * self.entries.len() as u32).max(TICK / 2);
         let mut out: BTreeMap<Incarnation, Reason> = (self.entries.iter())
             .filter_map(|(&id, entry)| Some((id, unheard(id, entry, leases, now)?)))
             .collect();

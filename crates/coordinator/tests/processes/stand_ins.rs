@@ -11,7 +11,7 @@ use std::{io, thread};
 use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_link::clock;
-use hotshard_map::{HotKey, Proposal, Report, Survey, ToCoordinator, ToNode};
+use hotshard_map::{Change, Delta, HotKey, Map, Proposal, Report, Survey, ToCoordinator, ToNode};
 use hotshard_memory_server::Region;
 use hotshard_wire::handshake::Side;
 use hotshard_wire::region::FIRST_EXTENT;
@@ -124,7 +124,7 @@ fn listen(
 
 impl Life {
     fn step(&mut self, now: Moment, inbox: &Receiver<ToNode>, world: &Mutex<World>) {
-        inbox.try_iter().for_each(|message| self.node.receive(message));
+        inbox.try_iter().for_each(|message| self.receive(message));
         let left = self.node.lease_until() - clock::now().moment;
         if self.node.lease_until() > Moment::default() {
             self.least_lease = self.least_lease.min(left);
@@ -143,6 +143,29 @@ impl Life {
                 self.enlarge(&mut message);
                 self.links[id].take_if(|link| link.send(&message).is_err());
             }
+        }
+    }
+
+    /// A node that takes no shards keeps no row of one, or of a segment. Hundreds of whole maps in this
+    /// process would stall all its stand-ins.
+    fn receive(&mut self, message: ToNode) {
+        let is_steward = self.node.applicant.as_ref().is_none_or(|it| it.index_budget > 0);
+        let map = &mut self.node.map;
+        match message {
+            ToNode::Map(whole) if !is_steward && whole.version > map.version => {
+                *map = Map { shards: Vec::new(), segments: Vec::new(), ..whole.unpack().unwrap() };
+            }
+            ToNode::Deltas(deltas) if !is_steward => {
+                let have = map.version;
+                for Delta { version, changes } in deltas.into_iter().filter(|it| it.version > have)
+                {
+                    let is_kept =
+                        |it: &Change| !matches!(it, Change::Shard(..) | Change::Segment(..));
+                    changes.into_iter().filter(is_kept).for_each(|change| map.change(change));
+                    map.version = version;
+                }
+            }
+            message => self.node.receive(message),
         }
     }
 
