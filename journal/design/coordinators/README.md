@@ -10,3 +10,4 @@ These decisions are about the coordinators, their restarts and their replacement
 | [rules-in-full](rules-in-full.md) | 2027-01-08 | The full rules for votes, stamps and takeovers in 0.4.0, with their limits. |
 | [many-members-and-segments](many-members-and-segments.md) | 2027-01-08 | What grows with 400 nodes and 4 billion keys. |
 | [work-follows-change](work-follows-change.md) | 2027-01-10 | Why a wide cluster never formed, and what the leader spends on 65,536 shards, 200 servers and 400 members. |
+| [two-hundred-servers](two-hundred-servers.md) | 2027-01-10 | What real coordinators spend on 200 servers and 200,000 segments, and what a crowd of 400 members does. |

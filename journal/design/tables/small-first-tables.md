@@ -26,7 +26,8 @@ They only had to learn to skip their pace for this draft while no live request c
 Two things were easy to miss. A small table needs the [generation](scan-cursors.md) of the size that it will grow to, or a scan could meet one size twice. And adopting a draft must clear the mark of
 unwritten tables, or the steward would swap through the whole large table after all.
 
-A third showed only on slow links. With four servers of 35 MB/s, the last small table was written after 31 s, because the drafts had filled the links. Drafts now wait until no table is unwritten.
+A third showed only on slow links. With four servers of 35 MB/s, the last small table was written after 31 s, because the drafts had filled the links. Drafts now wait until no table is unwritten, and it takes 5 s.
+A load then waited for the large tables for over a minute, so `load` now gives up only when no row at all has been stored for 30 s.
 
 ## What it gained
 
@@ -40,5 +41,8 @@ Ten generators and 12 servers shared 8 cores, with 4,096 shards and `--expected-
 ## What it costs
 
 - The bytes still have to travel. A load that begins at once fills the small tables and then waits for the large ones.
+- Drafts keep to a pace and not to the links' windows. On servers of 60 MB/s, single puts took 420 ms at the median while the drafts were written.
 - A shard that changes hands before its draft is adopted loses the draft, and grows step by step.
 - Clusters whose tables take under 256 MiB for each steward begin as before, since the wait is a few seconds at most.
+
+The simulator's tables are too small to begin this way. In one run with real processes, a node and a server were killed while the drafts were written. All 42,000 acknowledged puts were there afterwards, and a scan across the kill missed no key.
