@@ -15,10 +15,14 @@ use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
+/// Before writes are refused, a longer queue is tried: it may be only a crowded host's delay, and the demand a new one.
+const PRESSED_TARGET: Duration = Duration::from_millis(80);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
 const BURST: usize = 4 << 10;
+/// The credit that pressed writes may have beyond what has lately been completed.
+const MOST_AHEAD: usize = 128 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,8 @@ pub struct Account {
     /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
     pub is_urgent: bool,
+    /// See [`Head::PRESSED`].
+    pub is_pressed: bool,
 }
 
 impl Account {
@@ -127,6 +133,7 @@ impl Credit {
         head.answered = account.answered.into();
         let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
         head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
+        head.flags |= if account.is_pressed { Head::PRESSED } else { 0 };
         head
     }
 
@@ -149,11 +156,18 @@ impl Credit {
             round_trip,
             delay,
         };
-        let is_greedy = head.has(Head::BULK);
-        let target = if is_greedy { BULK_TARGET } else { LIVE_TARGET } + 2 * lag;
-        let part = part(share, target, MEMORY);
-        let aim = Aim { target, burst: BURST + part, share: part, is_greedy };
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
+        let target = match (is_bulk, is_pressed) {
+            (_, true) => PRESSED_TARGET,
+            (true, _) => BULK_TARGET,
+            _ => LIVE_TARGET,
+        } + 2 * lag;
+        let even = part(share, target, MEMORY);
+        // Pressed writes cannot wait for credit to double once in the time of a write.
+        let more = if is_pressed { sample.in_flight } else { 0 };
+        let is_greedy = is_bulk || is_pressed;
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
         grant.control.follow(sample, aim, now);
-        grant.most = BURST + grant.completed().max(share);
+        grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
 }

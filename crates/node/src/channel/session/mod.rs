@@ -269,7 +269,8 @@ impl Session {
             let early = Head::mut_from_bytes(&mut kept.bytes[frame::PREFIX..BODY_AT]);
             let early = early.expect("a frame begins with its head");
             let Head { number, confirmed, flags, .. } = *early;
-            *early = Head { number, confirmed, flags: flags | head.flags & Head::BULK, ..head };
+            let flags = flags | head.flags & (Head::BULK | Head::PRESSED);
+            *early = Head { number, confirmed, flags, ..head };
         }
         self.stream(bare, &mut send);
         (self.sent, self.due, self.last_sent) = (self.kept.len(), Moment::NEVER, terms.now);

@@ -21,6 +21,8 @@ use crate::context::Context;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The wait that is left to live writes in an overload. A bulk caller waits for each result, so it slows down by itself.
 const LIVE_TARGET: Duration = Duration::from_millis(100);
+/// Before that, live writes that have waited this long ask for more credit.
+const PRESSING: Duration = Duration::from_millis(50);
 /// A steward that has answered no write for this long is stalled, and not slow.
 const STALL: Duration = Duration::from_millis(100);
 /// The memory that waiting writes may take, and what each takes beside its length. A caller makes large ones faster than
@@ -87,6 +89,11 @@ impl Line {
     /// Whether its writes may outlive by far those that were made with them.
     pub fn is_stalled(&self, now: Moment) -> bool {
         now - self.stalled_at < STALL
+    }
+
+    fn is_pressed(&self, now: Moment) -> bool {
+        let live = &self.lanes[Lane::Live as usize];
+        !live.is_overloaded && live.waiters.front().is_some_and(|it| now - it.since > PRESSING)
     }
 
     /// Whether a lane's first write, which has waited since then, is refused for an overload.
@@ -193,6 +200,7 @@ impl Origin {
                 let account = &mut session.credit.account;
                 account.is_awaited = line.bytes > 0;
                 account.is_urgent = !matches!(firsts, [None, None, _]);
+                account.is_pressed = line.is_pressed(ctx.now);
             }
             line.bytes > 0
         });
