@@ -21,6 +21,7 @@ It is in `channel/control/`.
 - **Cuts that did not help are undone,** when the delay is taken for distance.
 - **A stall is no narrowing.** The early cut for a path that has narrowed needs 150 ms of steady answers.
 - **Bulk writes are greedy,** and their credit gets neither the room nor the undoing. It takes a delay for distance only after 16 cuts, not 3.
+- **More credit is tried before a refusal.** Once live writes have waited 50 ms, their origin says that it is *pressed*. The target is then 80 ms, and credit can double in that time. That ends when the line is empty or overloaded.
 
 Writes were also refused in the same proportion as the last 256 batches, which swung between 0 and 99%. They now are only for the part beyond a quarter, over about a second.
 
@@ -50,7 +51,24 @@ The simulator's `--links full` has loaders on ports of 8 to 32 Mbit/s, and showe
 | Taking a delay for distance only if it had not fallen during the cuts | A sender beside one with a raised base never raised its own, and starved. |
 | Never taking a bulk load's delay for distance | The best tails: updates' p99 was 128 ms against 214. But a load over a path that has become longer would crawl for good. Hence the 16 cuts. |
 
-RESULTS
+## What each step gained
+
+The simulator's `--links crowded` makes each host 10 to 70 ms later for 15% of the time, in spells of 50 to 500 ms. Four bidders begin at once with 1,000 auctions a second each, in four seeds.
+
+| Build | Updates refused, of 153,000 | Their p99 |
+|---|---|---|
+| The old rule | 1,061 | 587 ms |
+| The new windows and shedding | 116 | 403 ms |
+| And pressed writes | None | 378 ms |
+
+The 116 came in the first second, when a spell met credit that had yet to grow. In each build 12 to 16 batches were refused. `crowded_hosts_refuse_no_update` has these seeds.
+
+Seeds 24 to 47 of `--links full` were run before pressed writes were added. No seed failed with either rule.
+
+| Rule | Puts a second | Puts refused, and sent again | Updates' p99 | Lookups' p99 |
+|---|---|---|---|---|
+| Old | 2,989 | 64,669 | 214 ms | 248 ms |
+| New | 2,966 | 79,758 | 147 ms | 159 ms |
 
 ## What is left
 
