@@ -1,7 +1,7 @@
 //! What an operator chooses when a cluster is created.
 
 use hotshard_format::peer::Cursor;
-use hotshard_format::table::KEYS_PER_BUCKET;
+use hotshard_format::table::Layout;
 use hotshard_format::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FENCE_WORDS;
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl Config {
     pub fn buckets_for(keys: u64, shards: u32) -> u32 {
         let mean = keys.div_ceil(shards.max(1).into());
         let fullest = mean + 4 * mean.isqrt();
-        fullest.div_ceil(KEYS_PER_BUCKET.into()).clamp(2, Cursor::BUCKETS.into()) as u32
+        Layout::default().buckets_for(fullest).clamp(2, Cursor::BUCKETS.into()) as u32
     }
 
     /// How many of `members` are stewards, unless memory or load calls for more. Each node's frames

@@ -1,94 +1,31 @@
-//! A table of the index: where a key's slot may be, and the check that each slot is stored with.
+//! A table of the index, and the check that each slot is stored with.
 //!
 //! ```text
-//!   home buckets, about 8/9                       overflow buckets, about 1/9
-//!   ┌────┬────┬────┬────┬────┬────┬────┬────┬ ─ ─ ┬────┬────┬────┐
-//!   └────┴────┴─▲──┴────┴────┴────┴────┴────┴ ─ ─ ┴─▲──┴────┴─▲──┘
-//!               └ the tag's home                    └─────────┴ the emptier, if its home is full
-//!
 //!   bucket = 8 cells         cell = slot (24 bytes), check (8 bytes)
 //! ```
-//!
-//! Slots never move, and nothing marks a home that has overflowed. So a key is absent only if none of
-//! its three buckets has it. The tag alone picks them, so a table can be rebuilt without reading any key.
+
+mod geometry;
 
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
+pub use self::geometry::{Geometry, Layout};
 use crate::BUCKET_BYTES;
 use crate::ids::{MapVersion, ShardId};
 use crate::rules::{Rule, upheld};
-use crate::slot::{SLOT_BYTES, Slot, scale};
+use crate::slot::{SLOT_BYTES, Slot};
 
 /// The number of cells in a bucket.
 pub const BUCKET_CELLS: usize = 8;
 /// The size of a cell.
 pub const CELL_BYTES: usize = SLOT_BYTES + size_of::<u64>();
-/// One bucket in this many is for overflow.
-const OVERFLOW_SHARE: u32 = 9;
-/// A table is made with this many keys for each bucket, which leaves 1.5% of them outside their homes.
-pub const KEYS_PER_BUCKET: u32 = 4;
 
 const _: () = assert!((BUCKET_CELLS * CELL_BYTES) as u64 == BUCKET_BYTES);
 
 /// The bytes at one position of a table, whatever has happened to them.
 pub type Cell = [u8; CELL_BYTES];
-
-/// Which buckets a tag has in a table of so many.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Geometry {
-    pub buckets: u32,
-}
-
-impl Geometry {
-    /// The number of home buckets, which is the first overflow bucket. A table of one bucket has it for both.
-    #[inline]
-    pub fn homes(self) -> u32 {
-        self.buckets - self.overflows()
-    }
-
-    #[inline]
-    fn overflows(self) -> u32 {
-        self.buckets.div_ceil(OVERFLOW_SHARE)
-    }
-
-    #[inline]
-    pub fn home(self, tag: u32) -> u32 {
-        scale(tag, self.homes())
-    }
-
-    /// They differ, unless the table has fewer than ten buckets.
-    #[inline]
-    pub fn overflow(self, tag: u32) -> [u32; 2] {
-        two_of(tag, self.overflows()).map(|nth| self.homes() + nth)
-    }
-
-    /// The tag's home, unless the table has only one bucket, and its overflow buckets.
-    #[inline]
-    pub fn choices(self, tag: u32) -> (Option<u32>, [u32; 2]) {
-        ((self.buckets > 1).then(|| self.home(tag)), self.overflow(tag))
-    }
-
-    /// Each bucket that the tag may sit in, once.
-    #[inline]
-    pub fn buckets_of(self, tag: u32) -> impl Iterator<Item = u32> + Clone {
-        let (home, [first, second]) = self.choices(tag);
-        [home, Some(first), (second != first).then_some(second)].into_iter().flatten()
-    }
-
-    /// What takes the place of a slot that is damaged beyond repair, with no version yet. It has the first
-    /// tag of its bucket, but any key that may sit there may have been its key.
-    pub fn lost_at(self, position: u32) -> Slot {
-        let bucket = bucket_of(position);
-        let (nth, range) = match bucket.checked_sub(self.homes()) {
-            Some(nth) => (nth, self.overflows()),
-            None => (bucket, self.homes()),
-        };
-        Slot::lost_with(((u64::from(nth) << 32).div_ceil(range.into()) as u32).max(1))
-    }
-}
 
 /// Where a position's cell begins in its table.
 #[inline]
@@ -118,15 +55,7 @@ pub fn as_cell(bytes: &[u8]) -> Cell {
     bytes.try_into().expect("a swap's result is as long as what it expected")
 }
 
-/// Two numbers below `range`, which differ unless it is one. The first rises with the tag.
-#[inline]
-fn two_of(tag: u32, range: u32) -> [u32; 2] {
-    let first = scale(tag, range);
-    let second = first + 1 + scale(tag.wrapping_mul(0x9E37_79B1), range - 1);
-    [first, if second >= range { second - range } else { second }]
-}
-
-/// What some of a tag's buckets say of it.
+/// What some of a tag's cells say of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
     /// Only the record can say whether the slot at this position is the key's.
@@ -177,6 +106,12 @@ impl Checks {
         (check == self.of(position, slot)).then(|| Slot::from_bytes(*slot))
     }
 
+    /// The same, unless it is lost.
+    #[inline(always)]
+    pub fn plain(self, position: u32, cell: &Cell) -> Option<Slot> {
+        self.slot(position, cell).filter(|slot| !slot.is_lost())
+    }
+
     /// The slots of the bucket with this number, empty ones too, if it can be taken as it is: `bytes` are
     /// a whole bucket, each cell passes its check, and no slot is lost. Else only the steward can answer.
     #[inline]
@@ -186,12 +121,12 @@ impl Checks {
         for ((slot, cell), position) in
             slots.iter_mut().zip(cells).zip(number * BUCKET_CELLS as u32..)
         {
-            *slot = self.slot(position, cell).filter(|slot| !slot.is_lost())?;
+            *slot = self.plain(position, cell)?;
         }
         Some(slots)
     }
 
-    /// Looks for a tag in the buckets with these numbers, whose `bytes` follow each other. With `None`, only
+    /// Looks for a tag at these `runs` of positions, whose `bytes` follow each other. With `None`, only
     /// the steward can answer.
     ///
     /// A key has one slot, so a hit needs only its own cell to be sound.
@@ -199,12 +134,12 @@ impl Checks {
     pub fn search<const N: usize>(
         self,
         tag: u32,
-        numbers: [u32; N],
+        runs: [Range<u32>; N],
         bytes: &[u8],
     ) -> Option<Search> {
-        let buckets = || numbers.into_iter().zip(bytes.chunks(BUCKET_BYTES as usize));
-        for (number, bytes) in buckets() {
-            let cells = bytes.as_chunks().0.iter().zip(number * BUCKET_CELLS as u32..);
+        let mut rest = bytes.as_chunks().0;
+        for run in runs.clone() {
+            let cells = rest.split_off(..run.len())?.iter().zip(run);
             for (cell, position) in cells.filter(|(cell, _)| cell.starts_with(&tag.to_le_bytes())) {
                 let slot = self.slot(position, cell)?;
                 if slot.is_visible() {
@@ -213,12 +148,11 @@ impl Checks {
             }
         }
         let mut newest = 0;
-        for (number, bytes) in buckets() {
-            let left = self
-                .bucket(number, bytes)?
-                .into_iter()
-                .filter(|it| it.is_empty() || it.tag() == tag);
-            newest = left.map(Slot::version).fold(newest, u64::max);
+        for (position, cell) in runs.into_iter().flatten().zip(bytes.as_chunks().0) {
+            let slot = self.plain(position, cell)?;
+            if slot.is_empty() || slot.tag() == tag {
+                newest = newest.max(slot.version());
+            }
         }
         Some(Search::Miss { newest })
     }
@@ -255,14 +189,6 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_lost_slot_is_found_by_its_own_tag(place: u32, buckets in prop_oneof![1u32..30, 1u32..=1 << 22]) {
-            let (geometry, position) = (Geometry { buckets }, place % positions_in(0..buckets).end);
-            let slot = geometry.lost_at(position);
-            prop_assert!(slot.is_lost() && !slot.is_visible());
-            prop_assert!(geometry.buckets_of(slot.tag()).any(|it| it == bucket_of(position)));
-        }
-
-        #[test]
         fn a_cell_passes_only_where_it_was_made_for(bytes: [u8; SLOT_BYTES], position in 0u32..1 << 25, noise: Cell) {
             for slot in [Slot::from_bytes(bytes), Slot::UNUSED] {
                 let cell = CHECKS().cell(position, slot);
@@ -283,15 +209,6 @@ mod tests {
                 cell[bit / 8] ^= 1 << (bit % 8);
                 prop_assert_eq!((CHECKS().slot(9, &cell), CHECKS().corrected(9, &cell)), (None, corrected));
             }
-        }
-
-        #[test]
-        fn a_tags_buckets_lie_in_their_areas(tag: u32, buckets in prop_oneof![1u32..30, 1u32..=1 << 22]) {
-            let geometry = Geometry { buckets };
-            let [first, second] = geometry.overflow(tag);
-            prop_assert!(geometry.home(tag) < geometry.homes().max(1));
-            prop_assert!([first, second].iter().all(|it| (geometry.homes()..buckets).contains(it)));
-            prop_assert_eq!(first == second, buckets < 10);
         }
     }
 }

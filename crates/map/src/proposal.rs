@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId,
 };
+use hotshard_format::table::Layout;
 use hotshard_format::time::UnixMillis;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,7 @@ pub enum Proposal {
         shard: ShardId,
         epoch: Epoch,
         buckets: u32,
+        layout: Layout,
     },
     /// Of the shards that the member had in the map `as_of`, no table points at these victims of that map, or
     /// ever will again. It says nothing of a shard that came later, or of a segment that was queued again.

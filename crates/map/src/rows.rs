@@ -5,14 +5,14 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId,
 };
-use hotshard_format::table::{Checks, Geometry};
+use hotshard_format::table::{Checks, Geometry, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{Applicant, Berth, Rack};
 
-/// A steward takes 24 bytes for a used slot, 8 for one that was emptied and about 6 more for each bucket. A
-/// table grows when it has about five keys for each bucket of eight.
-pub const INDEX_BYTES_PER_BUCKET: u64 = 144;
+/// For each key of a table's [capacity](Geometry::capacity). A steward takes 24 bytes for a used slot, 8 for one that
+/// was emptied and about 6 more for each bucket. A table grows at a quarter over its capacity.
+pub const INDEX_BYTES_PER_KEY: u64 = 36;
 
 /// A node that has joined and is not yet evicted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,8 @@ pub struct Tables {
     pub stale: Vec<Stale>,
     /// What their checks are bound to. It is `born`, unless a repair has kept one of the tables before.
     pub generation: MapVersion,
+    /// It changes only together with the size.
+    pub layout: Layout,
 }
 
 /// A table whose server went down. Nobody reads it, and what it misses goes to the log instead.
@@ -123,12 +125,19 @@ impl Writers {
 impl Tables {
     pub fn new(born: MapVersion, buckets: u32, replicas: impl IntoIterator<Item = Extent>) -> Self {
         let replicas = replicas.into_iter().collect();
-        Self { born, buckets, replicas, stale: Vec::new(), generation: born }
+        Self {
+            born,
+            buckets,
+            replicas,
+            stale: Vec::new(),
+            generation: born,
+            layout: Layout::default(),
+        }
     }
 
     #[inline]
     pub fn geometry(&self) -> Geometry {
-        Geometry { buckets: self.buckets }
+        Geometry::new(self.buckets, self.layout)
     }
 
     #[inline]
@@ -157,7 +166,7 @@ impl Tables {
 
     /// About the most memory that a steward takes for their index.
     pub fn index_bytes(&self) -> u64 {
-        u64::from(self.buckets) * INDEX_BYTES_PER_BUCKET
+        self.geometry().capacity() * INDEX_BYTES_PER_KEY
     }
 }
 

@@ -2,7 +2,7 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_format::table::{Checks, Geometry};
+use hotshard_format::table::{Checks, Geometry, Layout};
 use hotshard_map::{Extent, Map};
 
 use crate::parcels::NOWHERE;
@@ -17,6 +17,7 @@ pub(crate) struct Row {
     pub epoch: u32,
     pub checks: Checks,
     buckets: u32,
+    layout: Layout,
     servers: [ServerId; 2],
     offsets: [u64; 2],
 }
@@ -35,6 +36,7 @@ impl Row {
             epoch: shard.epoch.0 as u32,
             checks: map.checks(id),
             buckets: tables.buckets,
+            layout: tables.geometry().layout,
             servers: replicas.map(|it| it.server),
             offsets: replicas.map(|it| it.offset),
         }
@@ -42,7 +44,7 @@ impl Row {
 
     #[inline(always)]
     pub fn geometry(&self) -> Geometry {
-        Geometry { buckets: self.buckets }
+        Geometry { buckets: self.buckets, layout: self.layout }
     }
 
     /// The current tables. One that is missing is [`NOWHERE`].
@@ -89,9 +91,9 @@ impl Atlas {
         &self.rows[id.index()]
     }
 
-    /// The number of shards, and of the buckets in an average table.
+    /// The number of shards, and of the keys that an average table is made for.
     pub fn size(&self) -> (usize, usize) {
-        let buckets: usize = self.rows.iter().map(|row| row.buckets as usize).sum();
-        (self.rows.len(), buckets / self.rows.len().max(1))
+        let keys: usize = self.rows.iter().map(|row| row.geometry().capacity() as usize).sum();
+        (self.rows.len(), keys / self.rows.len().max(1))
     }
 }

@@ -1,6 +1,6 @@
 //! Which keys have *spilled* out of their homes into overflow buckets.
 //!
-//! Such a key takes a third round trip, unless its three buckets are read at once. Few keys spill, but a batch waits
+//! Such a key takes a third round trip, unless those are read together with its home. Few keys spill, but a batch waits
 //! for its last. So a reader that is surprised by one *sweeps* the overflow buckets, and keeps their tags
 //! in a Bloom filter of half a bit for each key of the store. That only says what to read, and no answer rests on it.
 //!
@@ -18,8 +18,8 @@ use crate::atlas::{Atlas, Row};
 use crate::batch::Key;
 use crate::parcels::{Parcels, Step};
 
-/// The filter has a word for so many buckets. It errs for 0.4% of keys in a new table, and 4% in one that is due to grow.
-const BUCKETS_FOR_WORD: usize = 36;
+/// The filter has a word for so many keys that tables are made for. It errs for 0.4% of keys in a new table, and 4% in one that is due to grow.
+const KEYS_FOR_WORD: usize = 144;
 /// There is no filter if it would take more than one part in so many of the node's budget.
 const BUDGET_SHARE: u64 = 16;
 /// A sweep makes one request for so many keys that begin. It covers this many buckets of a table, or this many of an owner's index.
@@ -115,8 +115,8 @@ impl Spills {
     }
 
     /// Starts afresh if the tables have grown by a quarter, or shrunk by half.
-    fn resize(&mut self, (shards, buckets): (usize, usize)) {
-        let (wanted, had) = (buckets.div_ceil(BUCKETS_FOR_WORD), self.words_for_shard);
+    fn resize(&mut self, (shards, keys): (usize, usize)) {
+        let (wanted, had) = (keys.div_ceil(KEYS_FOR_WORD), self.words_for_shard);
         if (had / 2..=had + had / 4).contains(&wanted) {
             return;
         }

@@ -117,8 +117,8 @@ pub(super) struct Board<'a> {
     pub advice: BTreeMap<ShardId, Advice>,
     /// How much more advice this turn may give.
     allowance: usize,
-    /// The buckets of all tables.
-    pub buckets: u64,
+    /// The keys that all tables are made for.
+    pub capacity: u64,
 }
 
 impl<'a> Board<'a> {
@@ -141,7 +141,7 @@ impl<'a> Board<'a> {
                 ..Node::default()
             })
             .collect();
-        Self { view, nodes, advice: BTreeMap::new(), allowance, buckets: 0 }
+        Self { view, nodes, advice: BTreeMap::new(), allowance, capacity: 0 }
     }
 
     /// All that the rules know of the nodes, apart from their shards and loads.
@@ -162,7 +162,7 @@ impl<'a> Board<'a> {
         let is_short = |kind, _| kind == Kind::Tables;
         let can_load_all = view.state.census.count_short(view.map, is_short) == 0;
         for ((id, row), heat) in view.map.all_shards().zip(&heat.shards) {
-            self.buckets += u64::from(row.tables.buckets);
+            self.capacity += row.tables.geometry().capacity();
             let advised = outstanding.next_if(|it| it.0 == id).map(|it| it.1);
             let has_bequest = std::iter::from_fn(|| bequests.next_if(|it| it.0 == id)).count() > 0;
             let Placement { steward, owned } = advised.unwrap_or(row.placement);

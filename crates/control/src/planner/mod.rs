@@ -61,8 +61,8 @@ pub(crate) struct Planner {
     reserves: Reserves,
     trader: Trader,
     ration: Ration,
-    /// The buckets of all tables, and until when they count as growing.
-    buckets: (u64, Awake),
+    /// The capacity of all tables, and until when they count as growing.
+    capacity: (u64, Awake),
     outstanding: BTreeMap<ShardId, (Advice, Awake)>,
     /// What the last turn went by, if it had no heat and no advice to wait for.
     seen: Aged<(MapVersion, Vec<Role>)>,
@@ -135,9 +135,9 @@ impl Planner {
     }
 
     fn tables_grow(&mut self, board: &Board) -> bool {
-        let (view, buckets) = (board.view, board.buckets);
-        let (before, until) = &mut self.buckets;
-        if (1..buckets).contains(&std::mem::replace(before, buckets)) {
+        let (view, capacity) = (board.view, board.capacity);
+        let (before, until) = &mut self.capacity;
+        if (1..capacity).contains(&std::mem::replace(before, capacity)) {
             *until = view.awake + DWELL;
         }
         view.awake < *until

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_map::INDEX_BYTES_PER_BUCKET;
+use hotshard_format::table::Geometry;
+use hotshard_map::INDEX_BYTES_PER_KEY;
 
 use super::board::Board;
 use super::pressure::{Gauge, busy_share, mean};
@@ -73,7 +74,7 @@ impl Reserves {
         let view = board.view;
         let stays = |id| view.group.has(id) || view.group.steps_aside(id);
         let is_whole = view.state.holdings().all(|(id, _)| stays(id));
-        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
+        let reserves = self.list_for(view, board.capacity * INDEX_BYTES_PER_KEY);
         for node in board.nodes.iter_mut().filter(|node| node.holding.shards() == 0) {
             if reserves.contains(&node.id) || !is_whole && !node.draining {
                 (node.open, node.serving) = (false, false);
@@ -84,7 +85,7 @@ impl Reserves {
     /// Notes whether the stewards need help. A bulk load keeps any number of them busy.
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
         let view = board.view;
-        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
+        let reserves = self.list_for(view, board.capacity * INDEX_BYTES_PER_KEY);
         let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
         self.refusals.follow(reports.totals.writes_refused, view.awake);
         let is_refusing = gauge.is_live && view.awake - self.refusals.since < FOR / 3;
@@ -106,7 +107,9 @@ fn index_bytes(view: View) -> u64 {
     match view.state.formed() {
         true => view.map.shards.iter().map(|row| row.tables.index_bytes()).sum(),
         false => {
-            u64::from(settings.shards) * u64::from(settings.first_buckets) * INDEX_BYTES_PER_BUCKET
+            u64::from(settings.shards)
+                * Geometry::usual(settings.first_buckets).capacity()
+                * INDEX_BYTES_PER_KEY
         }
     }
 }

@@ -8,6 +8,7 @@
 //! a restore. Its members are dead, and their logs have yet to be recovered.
 
 use ciborium::Value;
+use hotshard_format::table::Layout;
 use hotshard_map::{Cleaning, ClusterVersion};
 
 use super::State;
@@ -42,6 +43,7 @@ fn modernise(state: &mut Value) {
     for tables in ["tables", "draft"] {
         remove(state, &format!("map.shards.*.{tables}.is_accepted"));
         remove(state, &format!("map.shards.*.{tables}.is_doubted"));
+        insert(state, &format!("map.shards.*.{tables}.layout"), &Layout::Wide);
     }
 }
 

@@ -31,6 +31,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::table::Geometry;
 use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -284,7 +285,9 @@ impl State {
                 self.seal_log(from, trim, &segments, Self::seal_plain);
             }
             Proposal::Footed { segments, .. } => self.footed(from, &segments),
-            Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
+            Proposal::Draft { shard, epoch, buckets, layout } => {
+                self.draft(from, shard, epoch, Geometry::new(buckets, layout))
+            }
             Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start, fed } => {
                 let was_steward = self.stewarded(from, shard, epoch).is_some();
                 match sees_table {

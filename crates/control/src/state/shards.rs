@@ -3,6 +3,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::table::Geometry;
 use hotshard_map::{Extent, Map, Placement, Shard, Tables};
 
 use super::{Kind, State};
@@ -21,7 +22,8 @@ pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
 
 impl State {
     /// A shard that is short of a replica gets a draft of only that replica, unless it can grow instead.
-    pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, buckets: u32) {
+    pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, wanted: Geometry) {
+        let Geometry { buckets, layout } = wanted;
         let Some(row) = self.stewarded(from, id, epoch) else { return };
         if row.draft.is_some() || buckets == 0 {
             return;
@@ -30,7 +32,7 @@ impl State {
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
         let both = needs_both.then(|| self.draft_both(from, buckets, row.tables.buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
-            self.put_draft(id, row, draft);
+            self.put_draft(id, row, Tables { layout, ..draft });
         }
     }
 
@@ -38,6 +40,10 @@ impl State {
         // A draft of one replica must match the table that it joins.
         if draft.replicas.len() == 1 {
             draft.generation = row.tables.generation;
+        }
+        // A scan notices that slots have new places only by the size.
+        if draft.buckets == row.tables.buckets {
+            draft.layout = row.tables.layout;
         }
         self.put_shard(id, Shard { draft: Some(draft), ..row });
     }

@@ -125,7 +125,12 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let wanted = Placement { steward: member?, owned: c % 2 == 0 };
             let adopt = draft.as_ref().map(|draft| draft.born).filter(|_| c % 5 > 0);
             let proposal = match kind % 3 {
-                0 => Proposal::Draft { shard, epoch: *epoch, buckets: c as u32 % 24 },
+                0 => Proposal::Draft {
+                    shard,
+                    epoch: *epoch,
+                    buckets: c as u32 % 24,
+                    layout: Default::default(),
+                },
                 1 => Proposal::EndEpoch {
                     shard,
                     epoch: *epoch,
@@ -549,7 +554,7 @@ fn with_large_tables() -> State {
         let buckets = 2 * SEGMENT / hotshard_format::BUCKET_BYTES as u32;
         let Shard { epoch, placement, .. } = state.map.shards[shard.index()];
         let propose = |proposal| command(vec![Step::Proposal(placement.steward, proposal)]);
-        state.apply(propose(Proposal::Draft { shard, epoch, buckets }));
+        state.apply(propose(Proposal::Draft { shard, epoch, buckets, layout: Default::default() }));
         let adopt = state.map.shards[shard.index()].draft.as_ref().map(|draft| draft.born);
         state.apply(propose(Proposal::EndEpoch {
             shard,
@@ -580,7 +585,12 @@ fn no_table_takes_the_segments_that_deletes_need() {
         let before = state.supply();
         for (shard, row) in state.map.clone().all_shards() {
             let (epoch, steward) = (row.epoch, row.placement.steward);
-            let draft = |more| Proposal::Draft { shard, epoch, buckets: row.tables.buckets + more };
+            let draft = |more| Proposal::Draft {
+                shard,
+                epoch,
+                buckets: row.tables.buckets + more,
+                layout: row.tables.layout,
+            };
             let draft = growth.map(|more| Step::Proposal(steward, draft(more)));
             state.apply(command(vec![draft.unwrap_or(Step::MoveTables { shard, epoch, homes })]));
         }

@@ -13,7 +13,7 @@ use hotshard_format::location::Location;
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_format::table::{BUCKET_CELLS, CELL_BYTES, Checks, Geometry};
+use hotshard_format::table::{BUCKET_CELLS, CELL_BYTES, Checks, Geometry, Layout};
 use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_map::*;
 use hotshard_reader::{Host, Lookups, Pace, ParcelId, Reach, Reader, Route};
@@ -22,7 +22,7 @@ use hotshard_wire::verb::Verb;
 
 pub const STEWARD: Incarnation = Incarnation(1);
 pub const START: u64 = 10;
-const GEOMETRY: Geometry = Geometry { buckets: 18 };
+const GEOMETRY: Geometry = Geometry { buckets: 20, layout: Layout::Narrow };
 const TABLE: u64 = region::FIRST_EXTENT;
 const SEGMENT: u64 = 2 * TABLE;
 const MILLI: u64 = 1_000_000;
@@ -145,7 +145,8 @@ impl Pool {
     /// The first positions of the key's home and of one of its overflow buckets.
     pub fn places(key: &str) -> [u32; 2] {
         let tag = Fingerprint::of(key.as_bytes(), 0, 1).tag();
-        [GEOMETRY.home(tag), GEOMETRY.overflow(tag)[1]].map(|it| it * BUCKET_CELLS as u32)
+        let [home, _, overflow] = GEOMETRY.cells_of(tag);
+        [home.start, overflow.start]
     }
 
     /// Gives `key` a slot that points at this record, and returns the record's offset.

@@ -2,7 +2,8 @@
 
 use hotshard_control::Config;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_map::INDEX_BYTES_PER_BUCKET;
+use hotshard_format::table::Layout;
+use hotshard_map::INDEX_BYTES_PER_KEY;
 
 use crate::generator::Dataset;
 
@@ -26,9 +27,15 @@ fn table_bytes(dataset: &Dataset) -> u64 {
     cluster.table_bytes.unwrap_or_else(fitted).saturating_mul(shards.into())
 }
 
+/// The keys that tables of so many bytes are made for.
+pub fn keys_for(table_bytes: u64) -> u64 {
+    const MANY: u64 = 1 << 10;
+    table_bytes / BUCKET_BYTES * MANY / Layout::default().buckets_for(MANY)
+}
+
 /// The memory that the planner counts for the whole index.
 fn index_bytes(dataset: &Dataset) -> u64 {
-    table_bytes(dataset) / BUCKET_BYTES * INDEX_BYTES_PER_BUCKET
+    keys_for(table_bytes(dataset)) * INDEX_BYTES_PER_KEY
 }
 
 /// Both replicas of every record and table.

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::peer::Cursor;
+use hotshard_format::table::{Geometry, Layout};
 use hotshard_format::time::Moment;
-use hotshard_map::{INDEX_BYTES_PER_BUCKET, Map, Space};
+use hotshard_map::{INDEX_BYTES_PER_KEY, Map, Space};
 
 use super::size::larger;
 use crate::context::Context;
 use crate::steward::log::segments::capacity;
 
-/// Nearly every table must grow before it has so many keys in so many buckets.
-const CROWDED: (u64, u64) = (11, 2);
+/// Nearly every table must grow before it has this multiple of its capacity.
+const CROWDED: (u64, u64) = (11, 8);
 /// A load that has said nothing for this long has ended.
 const LASTS: Duration = Duration::from_millis(500);
 /// Inserts wait for new tables. So skipping adds at most this much to a steward's, which a gigabit link
@@ -57,22 +58,23 @@ impl Forecast {
         (ctx.now < self.until && own > 0 && ctx.map.globals.space == Space::Ample).then(|| Leap {
             keys: self.keys / all,
             most_added: MOST_ADDED / BUCKET_BYTES / own,
-            most_buckets: (capacity(&ctx.map) / POOL_SHARE / BUCKET_BYTES / all)
-                .min(ctx.config.index_budget() / INDEX_BYTES_PER_BUCKET / own),
+            most_buckets: (capacity(&ctx.map) / POOL_SHARE / BUCKET_BYTES / all).min(
+                Layout::Narrow.buckets_for(ctx.config.index_budget() / INDEX_BYTES_PER_KEY / own),
+            ),
         })
     }
 }
 
 impl Leap {
     /// The size for a table of so many `buckets`, which would otherwise get the `next`.
-    pub fn size(self, buckets: u32, next: u32) -> u32 {
+    pub fn size(self, buckets: u32, next: Geometry) -> Geometry {
         let most = self.most_buckets.min(u64::from(buckets) + self.most_added);
         let mut size = next;
-        while (buckets + 1..Cursor::BUCKETS).contains(&size)
-            && u64::from(size) * CROWDED.0 / CROWDED.1 < self.keys
-            && u64::from(larger(size)) <= most
+        while (buckets + 1..Cursor::BUCKETS).contains(&size.buckets)
+            && size.capacity() * CROWDED.0 / CROWDED.1 < self.keys
+            && u64::from(larger(size.buckets)) <= most
         {
-            size = larger(size);
+            size = Geometry::new(larger(size.buckets), size.layout);
         }
         size
     }
@@ -85,11 +87,14 @@ mod tests {
     #[test]
     fn a_table_that_grows_skips_only_the_sizes_that_are_too_small_and_only_within_bounds() {
         let leap = |keys| Leap { keys, most_added: 1 << 20, most_buckets: 1 << 20 };
-        let sizes = [0, 352, 353, 5120, 7812].map(|keys| leap(keys).size(16, 64));
+        let size =
+            |leap: Leap, old, next| leap.size(old, Geometry::new(next, Layout::Wide)).buckets;
+        let sizes = [0, 352, 353, 5120, 7812].map(|keys| size(leap(keys), 16, 64));
         assert_eq!(sizes, [64, 64, 128, 1024, 1536]);
-        assert_eq!([65, 256].map(|next| leap(7812).size(256, next)), [65, 256]);
-        assert!(((1 << 19)..=1 << 20).contains(&leap(u64::MAX).size(16, 64)));
-        assert_eq!(Leap { most_added: 1000, ..leap(7812) }.size(16, 64), 512);
-        assert_eq!(Leap { most_buckets: 10, ..leap(7812) }.size(16, 64), 64);
+        assert_eq!(leap(5120).size(16, Geometry::usual(64)), Geometry::usual(1536));
+        assert_eq!([65, 256].map(|next| size(leap(7812), 256, next)), [65, 256]);
+        assert!(((1 << 19)..=1 << 20).contains(&size(leap(u64::MAX), 16, 64)));
+        assert_eq!(size(Leap { most_added: 1000, ..leap(7812) }, 16, 64), 512);
+        assert_eq!(size(Leap { most_buckets: 10, ..leap(7812) }, 16, 64), 64);
     }
 }

@@ -27,8 +27,8 @@ pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 const FREED_AT_ONCE: usize = 256;
 /// Sheddings are at least 10 ms apart, so these last as long as a write waits for the log.
 const GRACE: u8 = 25;
-/// A table should grow once an overflow bucket gets this many keys. That is at about five keys for each
-/// bucket of the table, and inserts begin to fail at over six.
+/// A table should grow once an overflow bucket gets this many keys. That is at about a quarter over its
+/// [capacity](Geometry::capacity).
 const CROWDED_OVERFLOW: u32 = 5;
 
 /// The slots that have one tag, each with its position in the table.
@@ -288,19 +288,22 @@ impl Index {
 
     /// An empty slot for the tag that is not `reserved`, and whether taking it leaves the table crowded.
     pub fn vacancy(&self, tag: u32, reserved: impl Fn(u32) -> bool) -> Option<(u32, Slot, bool)> {
-        let width = BUCKET_CELLS as u32;
-        let free = |bucket| {
-            let (run, first) = (self.run(bucket)?, self.positions(bucket).start);
-            let mut mask = run.bucket(self.positions(bucket)).0 ^ ((1 << width) - 1);
-            bits(mask).filter(|at| reserved(first + at)).for_each(|at| mask ^= 1 << at);
-            bits(mask).next().map(|at| (first + at, run.get(first + at), width - mask.count_ones()))
+        let taken = |bucket| {
+            let (run, positions) = (self.run(bucket)?, self.positions(bucket));
+            let mut mask = run.bucket(positions.clone()).0;
+            let free = bits(!mask % (1 << BUCKET_CELLS));
+            free.filter(|at| reserved(positions.start + at)).for_each(|at| mask |= 1 << at);
+            Some((positions.start, mask))
         };
         let (home, others) = self.geometry.choices(tag);
-        if let Some((position, slot, _)) = home.and_then(free) {
-            return Some((position, slot, false));
-        }
-        let (position, slot, taken) = others.into_iter().filter_map(free).min_by_key(|it| it.2)?;
-        Some((position, slot, taken + 1 >= CROWDED_OVERFLOW))
+        let at_home = home.and_then(taken).and_then(|it| self.geometry.place_at_home(tag, it.1));
+        let (position, is_crowded) = at_home.map(|position| (position, false)).or_else(|| {
+            let (first, mask) =
+                others.into_iter().filter_map(taken).min_by_key(|it| it.1.count_ones())?;
+            let is_crowded = mask.count_ones() + 1 >= CROWDED_OVERFLOW;
+            bits(!mask % (1 << BUCKET_CELLS)).next().map(|at| (first + at, is_crowded))
+        })?;
+        Some((position, self.get(position)?, is_crowded))
     }
 
     /// Keeps the bucket with this position in memory until the log has finished `batch`.
@@ -448,29 +451,37 @@ impl Retired {
 mod tests {
     use std::collections::BTreeMap;
 
+    use hotshard_format::table::Layout;
     use proptest::prelude::*;
 
     use super::*;
 
     fn index_of(buckets: u32) -> Index {
-        Index::new(Geometry { buckets })
+        Index::new(Geometry::usual(buckets))
     }
 
     /// The keys are spread as by a hash.
     #[test]
     fn a_table_is_crowded_long_before_an_insert_fails_and_its_index_is_dense() {
-        let (mut index, mut crowded) = (index_of(4096), None);
-        (0..index.pages()).for_each(|page| index.install_page(page, &[]));
-        let tags =
-            (0u32..).map(|nth| hotshard_format::Fingerprint::of(&nth.to_le_bytes(), 1, 1).tag());
-        for (keys, tag) in (0u64..).zip(tags) {
-            let Some((position, old, is_crowded)) = index.vacancy(tag, |_| false) else { break };
-            index.set(position, Slot::in_batch(tag, 0, 24, false).after(old));
-            crowded = crowded.or(is_crowded.then(|| (keys, index.bytes())));
+        for geometry in [Layout::Narrow, Layout::Wide].map(|layout| Geometry::new(4096, layout)) {
+            let (mut index, mut crowded) = (Index::new(geometry), None);
+            let (capacity, mut spilled) = (geometry.capacity(), 0);
+            (0..index.pages()).for_each(|page| index.install_page(page, &[]));
+            let tags = (0u32..)
+                .map(|nth| hotshard_format::Fingerprint::of(&nth.to_le_bytes(), 1, 1).tag());
+            for (keys, tag) in (0u64..).zip(tags) {
+                let Some((position, old, is_crowded)) = index.vacancy(tag, |_| false) else {
+                    break;
+                };
+                index.set(position, Slot::in_batch(tag, 0, 24, false).after(old));
+                spilled += u64::from(keys < capacity && !geometry.home(tag).contains(&position));
+                crowded = crowded.or(is_crowded.then(|| (keys, index.bytes())));
+            }
+            let (keys, bytes) = crowded.unwrap();
+            assert!(keys > capacity * 9 / 8 && u64::from(index.keys().unwrap()) > keys * 9 / 8);
+            assert!(bytes < 27 * keys && bytes < capacity * hotshard_map::INDEX_BYTES_PER_KEY);
+            assert!(spilled < capacity / 60, "{spilled} of {capacity} lie outside their homes");
         }
-        let (keys, bytes) = crowded.unwrap();
-        assert!(keys > 4096 * 9 / 2 && u64::from(index.keys().unwrap()) > keys * 9 / 8);
-        assert!(bytes < 27 * keys && bytes < 4096 * hotshard_map::INDEX_BYTES_PER_BUCKET);
     }
 
     #[test]
@@ -511,9 +522,10 @@ mod tests {
         #[test]
         fn agrees_with_a_map(
             buckets in 1u32..150,
+            layout in prop_oneof![Just(Layout::Narrow), Just(Layout::Wide)],
             steps in proptest::collection::vec((1u32..200, 0u8..8), 1..600),
         ) {
-            let geometry = Geometry { buckets };
+            let geometry = Geometry::new(buckets, layout);
             let width = BUCKET_CELLS;
             let mut table = vec![Slot::UNUSED; buckets as usize * width];
             let (mut index, mut twin) = (Index::new(geometry), BTreeMap::new());
@@ -533,7 +545,7 @@ mod tests {
                 let (position, slot) = match (found.first(), index.vacancy(tag, |_| false)) {
                     (Some(&(position, old)), _) => (position, Slot::UNUSED.after(old)),
                     (None, Some((position, old, _))) => {
-                        prop_assert!(old.is_empty());
+                        prop_assert!(old.is_empty() && geometry.cells_of(tag).iter().any(|it| it.contains(&position)));
                         (position, *twin.entry(tag).or_insert(Slot::in_batch(tag, 0, 24, false).after(old)))
                     }
                     (None, None) => continue,

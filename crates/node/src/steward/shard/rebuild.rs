@@ -12,7 +12,7 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::Slot;
-use hotshard_format::table::{bucket_of, positions_in};
+use hotshard_format::table::{Geometry, bucket_of, positions_in};
 use hotshard_format::time::Moment;
 use hotshard_map::{MemberState, Proposal, Space, Tables};
 use hotshard_wire::verb::Verb;
@@ -228,13 +228,13 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
 }
 
 /// The size to ask for, once the shard's `keys` are counted.
-fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> u32 {
-    let buckets = shard.index.buckets();
-    let is_tight = shard.fill.crowded || keys > buckets * size::MOST_KEYS_FOR_BUCKET;
+fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> Geometry {
+    let old @ Geometry { buckets, .. } = shard.index.geometry();
+    let is_tight = shard.fill.crowded || u64::from(keys) > size::most_keys(old);
     let size = if shard.index.has_lost_slots() {
         None
     } else if is_tight {
-        Some(size::larger(buckets))
+        Some(size::grown(old, ctx.map.globals.space == Space::Ample))
     } else if lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room() {
         // The log of a stale table cannot be cleaned until the shard has two replicas again.
         size::snug(buckets, keys, ctx.map.settings.first_buckets)
@@ -242,8 +242,9 @@ fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> u32 {
         shard.fill.sparse.wanted
     };
     let too_small = shard.fill.too_small;
-    size.map_or(buckets, |size| {
-        if (buckets + 1..=too_small).contains(&size) { size::larger(too_small) } else { size }
+    size.map_or(old, |size| match (buckets + 1..=too_small).contains(&size.buckets) {
+        true => Geometry::new(size::larger(too_small), size.layout),
+        false => size,
     })
 }
 
@@ -345,9 +346,10 @@ impl Rebuilder {
         if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
             let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
             let fits = planned + need <= ctx.config.memory_budget;
-            let next = size::larger(tables.buckets);
+            let next = size::grown(tables.geometry(), true);
             let size = self.leap(ctx, shard).map_or(next, |it| it.size(tables.buckets, next));
-            let most = most_at_once(tables.bytes() * u64::from(size / next), urgent);
+            let most =
+                most_at_once(tables.bytes() * u64::from(size.buckets / next.buckets), urgent);
             if self.rebuilding.is_empty() || self.rebuilding.len() < most && fits {
                 shard.rebuild = Some(Box::default());
                 self.rebuilding.push(shard.id);
@@ -396,7 +398,7 @@ impl Rebuilder {
             _ if self.gives_way && lacks_a_replica(ctx, shard) => (bulk, sliced_rate(ctx)),
             _ => (bulk, bulk_rate(ctx)),
         };
-        let buckets = next_size(ctx, shard, shard.index.keys()?);
+        let next = next_size(ctx, shard, shard.index.keys()?);
         let rebuild = shard.rebuild.as_mut()?;
         // New tables would drop the stale one, which alone has the awaited slots.
         if matches!(shard.stage, Stage::Proposed { .. }) || shard.index.awaited().len() > 0 {
@@ -409,8 +411,14 @@ impl Rebuilder {
                 // The pool may have room only for the next size.
                 let is_first = !std::mem::replace(&mut rebuild.has_asked, true);
                 let leap = leap.filter(|_| is_first);
-                let buckets = leap.map_or(buckets, |it| it.size(shard.index.buckets(), buckets));
-                ctx.proposals.push(Proposal::Draft { shard: id, epoch: shard.epoch, buckets });
+                let Geometry { buckets, layout } =
+                    leap.map_or(next, |it| it.size(shard.index.buckets(), next));
+                ctx.proposals.push(Proposal::Draft {
+                    shard: id,
+                    epoch: shard.epoch,
+                    buckets,
+                    layout,
+                });
             }
             return None;
         };
@@ -502,7 +510,7 @@ mod tests {
                 spare.hear_of_lookups(ctx.now);
             }
             let mut rebuilder = Rebuilder::default();
-            rebuilder.forecast.hear(1000, ctx.now);
+            rebuilder.forecast.hear(667, ctx.now);
             for size in sizes {
                 rebuilder.begin_review(ctx, &shards, &spare);
                 shards.for_each(|shard| _ = rebuilder.review(ctx, shard, 0));

@@ -3,22 +3,35 @@
 use std::time::Duration;
 
 use hotshard_format::peer::Cursor;
-use hotshard_format::table::KEYS_PER_BUCKET;
+use hotshard_format::table::{Geometry, Layout};
 use hotshard_format::time::Moment;
 
 use super::index::Index;
 
-/// A table shrinks to this many keys for each bucket, if that is at most two fifths
-/// of its size. It grows by half at about five, so neither undoes the other.
-const KEYS_FOR_BUCKET: u32 = 3;
+/// A table shrinks so that its keys are this part of its capacity, if that is at most two fifths
+/// of its size. It grows by half at five quarters, so neither undoes the other.
+const FILL: (u64, u64) = (3, 4);
 const GAIN: (u32, u32) = (2, 5);
-/// The same in a shortage.
-const SNUG_KEYS_FOR_BUCKET: u32 = KEYS_PER_BUCKET;
+/// In a shortage it is wide and filled to its capacity, and this gain will do.
 const SNUG_GAIN: (u32, u32) = (2, 3);
-/// A table is rebuilt at the same size only if it has at most this many keys for each bucket.
-pub const MOST_KEYS_FOR_BUCKET: u32 = 5;
 /// A table must be that sparse for this long. One that is emptied to be loaded again keeps its size.
 const SPARSE_FOR: Duration = Duration::from_secs(10);
+
+/// A table is rebuilt at the same size only if it has at most this many keys.
+pub fn most_keys(table: Geometry) -> u64 {
+    table.capacity() * 5 / 4
+}
+
+/// The table that follows a crowded one. A wide one turns narrow if the pool `is_ample`.
+pub fn grown(old: Geometry, is_ample: bool) -> Geometry {
+    let layout = if is_ample { Layout::Narrow } else { old.layout };
+    let next = Geometry::new(larger(old.buckets), layout);
+    if next.capacity() > most_keys(old) {
+        next
+    } else {
+        Geometry::new(larger(next.buckets), layout)
+    }
+}
 
 /// Small tables grow fast, so that a bulk load rebuilds them only a few times.
 pub fn larger(buckets: u32) -> u32 {
@@ -36,13 +49,15 @@ fn shrunk(buckets: u32, wanted: u32, first: u32, gain: (u32, u32)) -> Option<u32
     Cursor::shrunk(buckets, wanted, grown).filter(|shrunk| shrunk * gain.1 <= buckets * gain.0)
 }
 
-fn smaller(buckets: u32, keys: u32, least: u32) -> Option<u32> {
-    shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least), least, GAIN)
+fn smaller(buckets: u32, keys: u32, least: u32) -> Option<Geometry> {
+    let wanted = Layout::Narrow.buckets_for(u64::from(keys) * FILL.1 / FILL.0) as u32;
+    shrunk(buckets, wanted.max(least), least, GAIN).map(Geometry::usual)
 }
 
-/// The size for a table when the pool has no room, which keeps none for keys that are only expected.
-pub fn snug(buckets: u32, keys: u32, first: u32) -> Option<u32> {
-    shrunk(buckets, keys.div_ceil(SNUG_KEYS_FOR_BUCKET), first, SNUG_GAIN)
+/// The table for a pool that has no room, which keeps none for keys that are only expected.
+pub fn snug(buckets: u32, keys: u32, first: u32) -> Option<Geometry> {
+    let size = shrunk(buckets, Layout::Wide.buckets_for(keys.into()) as u32, first, SNUG_GAIN)?;
+    Some(Geometry::new(size, Layout::Wide))
 }
 
 /// Watches for a table that deletes have left far too large.
@@ -52,7 +67,7 @@ pub struct Sparseness {
     /// The slots that the tally leaves out, when the whole index was last in memory.
     hidden: u32,
     /// The size to shrink to, once it is time.
-    pub wanted: Option<u32>,
+    pub wanted: Option<Geometry>,
 }
 
 impl Sparseness {
@@ -72,7 +87,7 @@ impl Sparseness {
         self.wanted = size.filter(|_| self.since.is_some_and(|since| now - since >= SPARSE_FOR));
         if is_full {
             let size = visible.and_then(|keys| snug(index.buckets(), keys + self.hidden, least));
-            self.wanted = size.filter(|size| *size <= index.buckets() / 2);
+            self.wanted = size.filter(|size| size.buckets <= index.buckets() / 2);
         }
     }
 }
@@ -87,12 +102,25 @@ mod tests {
     fn a_table_shrinks_fifteen_times_and_then_keeps_its_size() {
         for first in [2, 63, 64, 1000] {
             let regrown = |size| std::iter::successors(Some(size), |&it| Some(larger(it))).nth(4);
-            let cycles = std::iter::successors(Some(first), |&it| smaller(regrown(it)?, 0, first));
+            let cycles = std::iter::successors(Some(first), |&it| {
+                Some(smaller(regrown(it)?, 0, first)?.buckets)
+            });
             assert_eq!(cycles.take(40).count(), 16, "{first}");
         }
     }
 
     proptest! {
+        #[test]
+        fn a_table_that_grows_gains_room_whatever_its_layout(
+            buckets in prop_oneof![1u32..3000, 1u32..Cursor::BUCKETS * 3 / 4], is_wide: bool, is_ample: bool,
+        ) {
+            let old = Geometry::new(buckets, if is_wide { Layout::Wide } else { Layout::Narrow });
+            let new = grown(old, is_ample);
+            prop_assert!(new.capacity() > most_keys(old) && Cursor::tells_apart(buckets, new.buckets));
+            let is_narrow = new.buckets < Cursor::BUCKETS && (is_ample || !is_wide);
+            prop_assert_eq!(new.layout == Layout::Narrow, is_narrow);
+        }
+
         /// Each step grows the table, or else deletes down to that many keys, if that is odd in a shortage.
         #[test]
         fn a_cursor_restarts_in_every_later_table(
@@ -104,8 +132,8 @@ mod tests {
                 let last = sizes[sizes.len() - 1];
                 let next = match step {
                     None => Some(larger(last)).filter(|_| last < Cursor::BUCKETS),
-                    Some(keys) if keys % 2 == 1 => snug(last, keys, first),
-                    Some(keys) => smaller(last, keys, first),
+                    Some(keys) if keys % 2 == 1 => snug(last, keys, first).map(|it| it.buckets),
+                    Some(keys) => smaller(last, keys, first).map(|it| it.buckets),
                 };
                 let Some(next) = next else { continue };
                 let least = if step.is_some_and(|keys| keys % 2 == 1) { 1 } else { first.min(last) };

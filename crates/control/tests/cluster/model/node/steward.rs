@@ -351,6 +351,11 @@ fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
             fed: Default::default(),
         }),
         None if map.is_whole(&row.tables.replicas) || map.stranded(shard).is_some() => None,
-        None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
+        None => Some(Proposal::Draft {
+            shard,
+            epoch,
+            buckets: row.tables.buckets,
+            layout: row.tables.layout,
+        }),
     }
 }
