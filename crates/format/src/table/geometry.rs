@@ -44,7 +44,7 @@ impl Layout {
     #[inline(always)]
     fn overflows_among(self, buckets: u32) -> u32 {
         match self {
-            Self::Narrow => buckets.div_ceil(18),
+            Self::Narrow => buckets.div_ceil(24),
             Self::Wide => buckets.div_ceil(9),
         }
     }
@@ -194,7 +194,7 @@ mod tests {
             prop_assert!(home.is_none_or(|home| home < geometry.homes()));
             prop_assert!(geometry.home(tag).all(|position| bucket_of(position) == home.unwrap_or(0)));
             prop_assert!([first, second].iter().all(|it| (geometry.homes()..buckets).contains(it)));
-            prop_assert_eq!(first == second, buckets < if layout == Layout::Wide { 10 } else { 19 });
+            prop_assert_eq!(first == second, buckets < if layout == Layout::Wide { 10 } else { 25 });
         }
 
         #[test]

@@ -78,7 +78,7 @@ fn sweep(by_owner: bool) {
     assert_eq!(calmly(&mut pool, &["e"]).0, ["open"]);
     pool.post(START + 1);
     assert_eq!(calmly(&mut pool, &["e"]), (vec!["absent"], 2));
-    pool.put("e", record("e"), Pool::places("e")[0] + 5, START + 1);
+    pool.put("e", record("e"), Pool::places("e")[0] + 2, START + 1);
     assert_eq!(calmly(&mut pool, &["e"]), (vec!["value"], 2));
 }
 
@@ -118,7 +118,7 @@ fn a_copy_that_a_table_confirms_counts_towards_its_shards_heat() {
 fn an_open_key_counts_towards_its_shards_heat_only_if_its_steward_will_not_see_it() {
     let mut pool = pool(START);
     let heat = |pool: &mut Pool| pool.reader.as_mut().unwrap().heat.drain().next().map(|it| it.1);
-    pool.set_slot(Pool::places("c")[0] + 5, Slot::UNUSED.with_version(START + 1));
+    pool.set_slot(Pool::places("c")[0] + 2, Slot::UNUSED.with_version(START + 1));
     assert_eq!((calmly(&mut pool, &["c"]).0, heat(&mut pool)), (vec!["open"], None));
     pool.silent = Some(ServerId(2));
     assert_eq!((calmly(&mut pool, &["a"]), heat(&mut pool)), ((vec!["open"], 20), Some(1)));
@@ -144,9 +144,10 @@ fn a_silent_stewards_slot_counts_once_both_tables_have_shown_it() {
 
 #[test]
 fn a_delete_that_is_not_published_makes_no_key_absent() {
-    for position in Pool::places("c") {
+    let [home, overflow] = Pool::places("c");
+    for position in [home + 2, overflow + 5] {
         let mut pool = pool(START);
-        pool.set_slot(position + 5, Slot::UNUSED.with_version(START + 1));
+        pool.set_slot(position, Slot::UNUSED.with_version(START + 1));
         assert_eq!(calmly(&mut pool, &["c"]).0, ["open"]);
         pool.post(START + 1);
         assert_eq!(

@@ -22,7 +22,7 @@ use hotshard_wire::verb::Verb;
 
 pub const STEWARD: Incarnation = Incarnation(1);
 pub const START: u64 = 10;
-const GEOMETRY: Geometry = Geometry { buckets: 20, layout: Layout::Narrow };
+const GEOMETRY: Geometry = Geometry { buckets: 26, layout: Layout::Narrow };
 const TABLE: u64 = region::FIRST_EXTENT;
 const SEGMENT: u64 = 2 * TABLE;
 const MILLI: u64 = 1_000_000;
