@@ -58,5 +58,6 @@ suite!(
     bridge::only_the_coordinators_need_the_bridge_and_each_step_can_be_taken_back,
     ledger::its_folder_goes_on_and_restores_budgets_and_ids,
     ledger::its_folder_restores_a_new_cluster,
-    scenarios::a_server_may_be_lost_after_the_bridge
+    scenarios::a_server_may_be_lost_after_the_bridge,
+    scenarios::its_tables_stay_wide_through_a_repair_and_turn_narrow_as_they_grow
 );

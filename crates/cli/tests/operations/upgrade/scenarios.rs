@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hotshard_client::Error;
 use hotshard_cluster::{Role, Signal};
+use hotshard_format::table::Layout;
 use redis::Commands;
 use serde_json::Value;
 
@@ -152,6 +153,30 @@ pub fn a_stale_table_undoes_nothing(release: Release) {
     traffic.stop(&mut stored);
     stored.assert_whole(&local);
     assert_whole_without(&mut local, &stored, 1);
+}
+
+pub fn its_tables_stay_wide_through_a_repair_and_turn_narrow_as_they_grow(release: Release) {
+    let mut local = release.cluster_with("pooled", |spec| spec.expected_keys = Some(40_000));
+    let mut stored = Stored::fill(&local, release);
+    upgrade(&mut local, release);
+    let are_all = |local: &Local, layout| {
+        let layouts = local
+            .embed()
+            .with_map(|map| Vec::from_iter(map.shards.iter().map(|it| it.tables.layout)));
+        layouts.unwrap().iter().all(|it| *it == layout)
+    };
+    stored.assert_whole(&local);
+    replace_server(&mut local, 0);
+    stored.change(&local);
+    stored.assert_whole(&local);
+    assert!(are_all(&local, Layout::Wide));
+
+    let traffic = Traffic::start(&local, &stored);
+    let more = (0..100_000).map(|nth| (format!("more:{nth}").into(), nth.to_string().into()));
+    stored.put(&mut local.redis(0), more);
+    traffic.stop(&mut stored);
+    eventually("all tables are narrow", || are_all(&local, Layout::Narrow));
+    assert_goes_on(&mut local, &mut stored);
 }
 
 /// The frozen map never saw it go, and only the logs have the last writes.
