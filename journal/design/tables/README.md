@@ -11,6 +11,7 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
 | [bequests](bequests.md) | 2027-01-08 | Why a giver keeps an index until its heir has it, and what makes a supplied bucket right. |
 | [checked-cells](checked-cells.md) | 2027-01-08 | Pool format 4: a 64-bit check in each cell, one home bucket, and a dense index. |
+| [narrow-homes](narrow-homes.md) | 2027-01-10 | Why a lookup reads three cells of a bucket, and how each table names its layout. |
 | [converting-tables](converting-tables.md) | 2027-01-08 | How a running pool gets from the former tables to those of format 4. |
 | [disputed-slots](disputed-slots.md) | 2027-01-08 | What an upgrade can decide from an earlier release's bytes, what needs an operator, how the values in doubt are saved, and how cleaning goes on meanwhile. |
 | [rare-damage](rare-damage.md) | 2027-01-08 | The full rules for damaged records, slots and logs, and for the sizes of tables, in 0.4.0. |
