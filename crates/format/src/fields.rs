@@ -12,7 +12,7 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::append;
-use crate::time::UnixMillis;
+use crate::time::{NotAhead, UnixMillis};
 
 /// Past this many names, a table finds them sooner than a search for each.
 const FEW_NAMES: usize = 16;
@@ -222,6 +222,16 @@ impl<'a> Fields<'a> {
     /// The encoded fields. Their length is what the limit on a value applies to.
     pub fn as_bytes(self) -> &'a [u8] {
         self.0
+    }
+
+    /// A stored hash without the fields that have expired by this time.
+    #[doc(hidden)]
+    pub fn left_at(self, wall: NotAhead) -> FieldsBuf {
+        let left = self.entries().filter(|it| !it.expires.is_some_and(|at| wall.has_reached(at)));
+        let mut all =
+            FieldsBuf::stored(left.clone().filter_map(|it| it.expires).min(), self.0.len());
+        all.extend(left);
+        all
     }
 
     /// Whether these bytes are a hash as the store keeps one.

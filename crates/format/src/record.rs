@@ -254,7 +254,7 @@ impl<'a> Record<'a> {
         Content { kind: self.kind, value: self.value, expires: self.expires }
     }
 
-    /// When it expires, or the first of its fields does. From then on, only its steward can say what is left.
+    /// When it expires, or the first of its fields does.
     #[inline]
     pub fn first_expiry(&self) -> Option<UnixMillis> {
         let is_hash = self.kind == Kind::Hash && upheld(Rule::EarliestField);

@@ -35,8 +35,10 @@ counters! {
     lookups_referred,
     /// Lookups that shared another's request
     lookups_shared,
-    /// Lookups that found an expired key before its steward had deleted it
+    /// Lookups that found an expired key and waited for its steward to delete it
     lookups_expired,
+    /// Lookups that found an expired key or field and had no need to wait
+    lookups_expired_at_once,
     /// Lookups that got no answer in time
     lookups_unavailable,
     /// Those of them that were turned away at once because the cluster was overloaded

@@ -14,6 +14,7 @@ mod harm;
 mod map;
 mod marks;
 mod message;
+mod passed;
 mod proposal;
 mod restores;
 mod rows;
@@ -32,12 +33,13 @@ pub use doubts::Doubts;
 pub use feed::{Border, Feed, FeedChange, FeedProposal, Item, Ledger, Topic};
 pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
 pub use harm::{Harm, Harms};
-pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
+pub use map::{Ageing, Change, Delta, Globals, Map, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
     Advice, Errand, Grant, HotKey, LastIndex, MOST_GRACE, PING, PoolLink, REDIAL_AFTER, Reach,
     Renewal, Report, SUSPECT, ShardLoad, StampWords, Strain, Survey, ToCoordinator, ToNode,
 };
+pub use passed::Passed;
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use restores::{Guard, RestoreStep, Restores, Run, overlap};
 pub use rows::*;

@@ -7,12 +7,12 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Checks;
-use hotshard_format::time::{UnixMillis, Uptime};
+use hotshard_format::time::Uptime;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Circles, Cleaning, ClusterVersion, InPlace, Mark, Member, Recovery, Segment, Server, Shard,
-    Twin,
+    Circles, Cleaning, ClusterVersion, InPlace, Mark, Member, Passed, Recovery, Segment, Server,
+    Shard, Twin,
 };
 
 /// What is fixed when a cluster is created.
@@ -117,22 +117,6 @@ pub struct Map {
     pub footed: BTreeSet<SegmentId>,
     pub twins: BTreeMap<SegmentId, Twin>,
     pub feed: crate::Feed,
-}
-
-/// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
-/// expired while it cannot log the delete.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Passed {
-    pub time: UnixMillis,
-    /// The version that raised it, and what it was before.
-    pub raised: MapVersion,
-    pub before: UnixMillis,
-}
-
-impl Passed {
-    pub fn is_none(self) -> bool {
-        self == Self::default()
-    }
 }
 
 /// The time by which ids age.
@@ -252,12 +236,6 @@ impl Map {
     /// Whether both of the segment's replicas were given a footer, so that zeros there are damage.
     pub fn is_footed(&self, id: SegmentId) -> bool {
         self.footed.contains(&id)
-    }
-
-    /// No member judges expiry by an earlier time than this, for as long as a key has such an expiry.
-    pub fn passed_for_all(&self) -> UnixMillis {
-        let Passed { time, raised, before } = self.passed;
-        if raised <= self.globals.settled { time } else { before }
     }
 
     /// Every segment, with its id.

@@ -161,6 +161,10 @@ pub enum Proposal {
     },
     /// Raises the time that has [passed](crate::Passed) for every node, unless the last raise is not settled.
     Passed(UnixMillis),
+    /// The member has published every change that it judged before it had the time that passed in this version.
+    Judged {
+        raised: MapVersion,
+    },
     /// A record or slot is damaged, and its other replica is on this server. If that is down, it is marked.
     Needed {
         server: ServerId,

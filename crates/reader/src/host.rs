@@ -50,7 +50,7 @@ pub trait Host {
     /// Whether a lease holds by the clock that came with this server's last parcel too.
     fn upholds(&self, lease: Lease, server: ServerId) -> bool;
 
-    /// A key that has expired by this time is for its steward to judge.
+    /// A key that has expired by this time is for its steward to judge, unless the map's final time has reached it too.
     fn doubted_from(&self) -> NotAhead;
 
     fn reach(&self, server: ServerId) -> Reach;

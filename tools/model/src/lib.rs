@@ -5,6 +5,7 @@
 //! `journal/design/lookups/floors-and-watermarks.md`.
 
 pub mod absence;
+pub mod expiry;
 pub mod shard;
 
 use std::fmt::Debug;

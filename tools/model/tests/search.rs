@@ -1,6 +1,7 @@
 //! With all rules no lookup is wrong, and without any one of them some lookup is.
 
 use hotshard_model::absence::{self, Absence};
+use hotshard_model::expiry::{self, Expiry};
 use hotshard_model::search;
 use hotshard_model::shard::Event::{self, *};
 use hotshard_model::shard::{Rule, Shard};
@@ -75,6 +76,18 @@ fn a_key_is_absent() {
     println!("absence: {} states", search(Absence { changes: 7, without: None }).unwrap());
     for rule in [EmptyIsSettled, RefillWhenPublished, SlotsStay, CircleAfterHome, OverflowIsRead] {
         let steps = search(Absence { changes: 7, without: Some(rule) });
+        println!("without {rule:?}: {:?}", steps.expect_err("the rule is not needed"));
+    }
+}
+
+#[test]
+fn a_key_expires_for_good_and_not_early_whatever_the_clocks_show() {
+    use expiry::Rule::*;
+    let model = |without| Expiry { puts: 2, raises: 2, without };
+    println!("expiry: {} states", search(model(None)).unwrap());
+    let raising = [JudgeByPassed, AllKnow, PublishedFirst, AwaitTail, FinalBeforeSlot];
+    for rule in raising.into_iter().chain([ReapBeforeForgetting, RefuseUntilForgotten, SameTime]) {
+        let steps = search(model(Some(rule)));
         println!("without {rule:?}: {:?}", steps.expect_err("the rule is not needed"));
     }
 }

@@ -58,7 +58,10 @@ impl World {
                     ("segments freed", true),
                     ("segments freed past lost tables", map.shards.iter().any(is_lost)),
                 ]),
-                Change::Passed(_) => paths.push(("expiries with no delete", true)),
+                Change::Passed(passed) => paths.extend([
+                    ("expiries with no delete", true),
+                    ("passed times forgotten", passed.is_none()),
+                ]),
                 Change::InPlace(_, Some(_)) => paths.push(("tails decided in place", true)),
                 Change::Owed(_, _, Some(_)) => paths.push(("bytes owed to a replica", true)),
                 Change::Owed(id, server, None) => {

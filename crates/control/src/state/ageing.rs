@@ -1,6 +1,7 @@
 //! The map's side of time: how ids age, which may have been lost, and what has expired for all.
 
-use hotshard_format::ids::{MapVersion, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{UnixMillis, Uptime};
 use hotshard_map::{Ageing, Change, Passed};
 
@@ -20,10 +21,30 @@ impl State {
     }
 
     pub(super) fn pass(&mut self, time: UnixMillis) {
-        let Passed { time: before, raised, .. } = self.map.passed;
-        if time > before && raised <= self.map.globals.settled {
+        let old = self.map.passed;
+        if time > old.time && old.raised <= self.map.globals.settled {
             let raised = self.barrier();
-            self.change(Change::Passed(Passed { time, raised, before }));
+            self.change(Change::Passed(Passed { time, raised, before: old.time, ..old }));
+            self.judging = self.holdings.keys().copied().collect();
+        }
+    }
+
+    pub(super) fn judged(&mut self, steward: Incarnation, raised: MapVersion) {
+        if raised == self.map.passed.raised {
+            self.judging.remove(&steward);
+        }
+    }
+
+    /// A giver has published all that it logged. An evicted steward keeps its shards until its tail is replayed.
+    pub(super) fn finalize_passed(&mut self) {
+        let passed = self.map.passed;
+        self.judging
+            .retain(|id| self.holdings.contains_key(id) && upheld(Rule::FinalWhenPublished));
+        if !passed.is_final()
+            && passed.raised <= self.map.globals.settled
+            && self.judging.is_empty()
+        {
+            self.change(Change::Passed(Passed { final_time: passed.time, ..passed }));
         }
     }
 
@@ -31,12 +52,19 @@ impl State {
     pub(super) fn reaped(&mut self, raised: MapVersion, mut shards: Vec<ShardId>) {
         let (all, map) = (self.map.shards.len(), &self.map);
         shards.retain(|id| id.index() < all && !map.reaped.contains(id));
-        if raised != map.passed.raised || shards.is_empty() {
+        if raised != map.passed.raised || map.passed.is_none() || shards.is_empty() {
             return;
         }
         self.change(Change::Reaped(shards));
         if self.map.reaped.len() == all {
-            self.change(Change::Passed(Passed::default()));
+            let (raised, before) = (self.barrier(), self.map.passed.time);
+            self.change(Change::Passed(Passed {
+                raised,
+                before,
+                forgotten: raised,
+                ..Passed::default()
+            }));
+            self.judging.clear();
         }
     }
 

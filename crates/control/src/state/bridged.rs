@@ -29,6 +29,10 @@ fn modernised(body: &[u8]) -> Result<Value, String> {
 fn modernise(state: &mut Value) {
     remove(state, "turned_owned");
     insert(state, "checksum", &0u64);
+    insert(state, "judging", &State::default().judging);
+    for path in ["map.passed.final_time", "map.passed.forgotten"] {
+        insert(state, path, &0u64);
+    }
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
     remove(state, "map.feed.restores.runs.*.overrules");

@@ -27,7 +27,7 @@ mod tests;
 mod twins;
 mod victims;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
@@ -82,6 +82,8 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
+    /// The stewards that may yet publish a change which they judged before the time that has passed.
+    judging: BTreeSet<Incarnation>,
     /// See [`Self::checksum`].
     checksum: u64,
     /// Empty between commands.
@@ -182,6 +184,7 @@ impl State {
         self.staff_recoveries(&command.hints);
         self.note_crew();
         self.guard_reserve();
+        self.finalize_passed();
 
         let Effects { mut changes, moved, .. } = std::mem::take(&mut self.effects);
         if self.map.globals != globals {
@@ -330,6 +333,7 @@ impl State {
                 self.owe(from, evicted, attempt, replica, part);
             }
             Proposal::Passed(time) => self.pass(time),
+            Proposal::Judged { raised } => self.judged(from, raised),
             Proposal::Reaped { raised, shards } => self.reaped(raised, shards),
             Proposal::Paid { replica, born } => self.paid(replica, born),
             Proposal::TailDamaged { evicted } => self.tail_damaged(from, evicted),

@@ -184,6 +184,13 @@ impl WallClocks {
         }
     }
 
+    /// A time that most members' clocks have reached, if this one's shows `own`.
+    pub fn reached_by_most(&self, own: NotAhead, now: Moment) -> UnixMillis {
+        let mut all = Vec::from_iter(self.peers.values().map(|it| it.least(now)).chain([own.0]));
+        all.sort_by_key(|&time| Reverse(time));
+        all[all.len() / 2].min(own.0)
+    }
+
     /// Whether most other members' clocks may be within the coordinators' bounds, and cannot be ours.
     fn is_outvoted(&self, Now { moment, wall }: Now, [least, most]: [UnixMillis; 2]) -> bool {
         let sides_with_them = |peer: &&Reading| {

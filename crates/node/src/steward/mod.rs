@@ -36,7 +36,7 @@ use self::shard::reshape::Reshaper;
 pub use self::shard::with_tables;
 use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
-use self::upkeep::passed::Clearance;
+use self::upkeep::passed::{Clearance, Passing};
 use self::upkeep::reap::Reaper;
 use self::write::{Parts, Writes};
 use crate::channel::read_leases::Grantable;
@@ -65,6 +65,7 @@ pub struct Steward {
     bequests: Bequests,
     cleaner: Cleaner,
     reaper: Reaper,
+    passing: Passing,
     clearance: Clearance,
     budget: Budget,
     pub spare: Spare,

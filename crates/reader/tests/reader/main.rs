@@ -3,11 +3,13 @@
 mod pool;
 
 use hotshard_format::Fingerprint;
+use hotshard_format::fields::{Field, FieldsBuf};
 use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::location::Location;
-use hotshard_format::record::Record;
+use hotshard_format::record::{Kind, Record};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_map::Passed;
 use hotshard_reader::{Lookups, Route};
 use hotshard_wire::region;
 
@@ -326,6 +328,55 @@ fn a_table_answers_for_an_owner_that_is_silent_or_does_not_know() {
         [(); 2].map(|_| calmly(&mut pool, &["b"])),
         [(vec!["value"], 4), (vec!["value"], 2)]
     );
+}
+
+#[test]
+fn an_expired_key_is_absent_at_once_only_by_a_time_that_was_final_throughout() {
+    type Change = fn(&mut Pool, usize);
+    let finalize: Change = |pool, _| pool.map.passed.final_time = pool.map.passed.time;
+    let forget: Change = |pool, _| {
+        pool.map.passed = Passed { forgotten: pool.map.version.next(), ..Passed::default() };
+    };
+    let cases =
+        [(9, finalize, "absent"), (8, finalize, "open"), (9, forget, "open"), (0, forget, "open")];
+    for (final_time, meanwhile, expected) in cases {
+        let mut pool = pool(START);
+        let expiring = Record { expires: Some(UnixMillis(9)), ..record("a") };
+        pool.put("a", expiring, Pool::places("a")[0], START);
+        (pool.map.passed.time, pool.map.passed.final_time) =
+            (UnixMillis(9), UnixMillis(final_time));
+        assert_eq!(shown(pool.look_up(&["a", "b"], meanwhile)), (vec![expected, "value"], 2));
+    }
+}
+
+#[test]
+fn a_hash_loses_the_fields_that_have_expired_by_the_final_time() {
+    let field = |name: &'static str, at: Option<u64>| Field {
+        name: name.as_bytes(),
+        value: b"1",
+        expires: at.map(UnixMillis),
+    };
+    let stored = |fields: &[Field<'_>]| {
+        let mut all = FieldsBuf::stored(fields.iter().filter_map(|it| it.expires).min(), 0);
+        all.extend(fields.iter().copied());
+        all.fields().as_bytes().to_vec()
+    };
+    let all = [field("x", Some(5)), field("y", Some(9)), field("z", None)];
+    let cases = [
+        (&all[..], [5, 8], Some(Some(stored(&all[1..])))),
+        (&all[..], [9, 9], Some(Some(stored(&all[2..])))),
+        (&all[..2], [9, 9], Some(None)),
+        (&all[..], [5, 9], None),
+    ];
+    for (fields, [final_time, wall], expected) in cases {
+        let (mut pool, value) = (pool(START), stored(fields));
+        let hash = Record { kind: Kind::Hash, value: &value, ..record("a") };
+        pool.put("a", hash, Pool::places("a")[0], START);
+        (pool.map.passed.final_time, pool.wall) = (UnixMillis(final_time), UnixMillis(wall));
+        let (lookups, _) = pool.look_up(&["a"], |_, _| {});
+        let answer = || lookups.content(0).unwrap().map(|it| it.value.to_vec());
+        assert_eq!((!lookups.is_open(0)).then(answer), expected);
+    }
 }
 
 #[test]

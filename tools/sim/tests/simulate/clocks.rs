@@ -11,7 +11,7 @@ fn coordinator(number: usize) -> Who {
     Who::Host(Host::Coordinator(number))
 }
 
-fn step(hosts: Hosts, millis: i64) -> Vec<(Nanos, Who, Fault)> {
+pub fn step(hosts: Hosts, millis: i64) -> Vec<(Nanos, Who, Fault)> {
     hosts.iter().map(|host| (0, Who::Host(host), Fault::StepWall { millis })).collect()
 }
 

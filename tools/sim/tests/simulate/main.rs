@@ -6,6 +6,7 @@ mod clocks;
 mod credit;
 mod cuts;
 mod damaged_logs;
+mod expiry;
 mod failover;
 mod feed;
 mod floors;

@@ -27,7 +27,7 @@ use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
 };
-use crate::{feed, last_index, repair};
+use crate::{expiry, feed, last_index, repair};
 
 /// Far more than any rule needs. The search ends at the first failure.
 const SEEDS: u64 = 2000;
@@ -306,6 +306,8 @@ rules! {
     withhold_lease: WithholdLease, late_swaps;
     cutoff_for_asker: CutoffForAsker, frozen_with_all_witnesses_and_no_client;
     direct_lease: DirectLease, late_swaps;
+    only_final_time: OnlyFinalTime, expiry::lagging_with_skewed_clocks;
+    final_when_published: FinalWhenPublished, expiry::lagging_with_late_changes;
     wall_bound: WallBound, frozen_reader_of_expired_keys;
     renew_after_leap: RenewAfterLeap, guest_frozen_with_the_pool;
     missed_time: MissedTime, frozen_past_limits;

@@ -174,6 +174,11 @@ impl Log {
         BatchNumber(self.finished.0 + self.closed.len() as u64)
     }
 
+    /// The first batch that has no change yet.
+    pub fn unused_number(&self) -> BatchNumber {
+        BatchNumber(self.open_number().0 + self.open.lengths().count() as u64)
+    }
+
     #[inline]
     pub fn lead(&self) -> u64 {
         self.lead

@@ -1,6 +1,8 @@
-//! Tells the coordinators which shards have no key left that expires by the time that has
-//! [passed](hotshard_map::Passed). Once that is so of all, the map forgets the time, which may have come from a wrong clock.
+//! A steward's part in the time that has [passed](hotshard_map::Passed), by which readers call keys expired that
+//! have no delete yet.
 //!
+//! It raises that time while its deletes lag, and says when nothing that it judged earlier can appear any more. Later it says
+//! which shards have no key left that expires by it. Once that is so of all, the map forgets the time, which may have come from a wrong clock.
 //! No steward stores such a key, so a shard that is once found without any stays so.
 
 use std::time::Duration;
@@ -12,11 +14,51 @@ use hotshard_map::Proposal;
 
 use super::reap::Reaper;
 use super::timers::Timers;
+use crate::clocks::wall::WallClocks;
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::Steward;
 use crate::steward::shard::Shards;
 
 const LOOK: Duration = Duration::from_millis(50);
+/// The least time between two raises by one steward.
+const RAISE_EVERY: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Passing {
+    raising: Every,
+    /// The last raise that it has seen, and the first batch with no change that was judged before that.
+    seen: (MapVersion, BatchNumber),
+    confirming: Every,
+}
+
+impl Steward {
+    pub fn pass_time(&mut self, ctx: &mut Context, clocks: &WallClocks) {
+        let (passed, passing, timers) =
+            (ctx.map.passed, &mut self.passing, &mut self.writes.timers);
+        if !passed.is_final() {
+            if passing.seen.0 != passed.raised {
+                passing.seen = (passed.raised, self.log.unused_number());
+                passing.confirming.reset();
+            }
+            let has_published = self.log.published >= passing.seen.1 && !self.shards.ids.is_empty();
+            if has_published && passing.confirming.proposal_due(ctx.now) {
+                ctx.proposals.push(Proposal::Judged { raised: passed.raised });
+            }
+            timers.missed = None;
+            return;
+        }
+        let backlog = timers.nth_key_in(self.reaper.deletes_in_time(), passed.time, ctx.wall.0);
+        let Some(wanted) = timers.missed.take().or(backlog).filter(|_| ctx.may_answer()) else {
+            return;
+        };
+        // The time ends keys in all shards, so it takes more than one clock.
+        let time = clocks.reached_by_most(ctx.wall, ctx.now);
+        if time >= wanted && time > passed.time && passing.raising.due(ctx.now, RAISE_EVERY) {
+            ctx.proposals.push(Proposal::Passed(time));
+        }
+    }
+}
 
 /// Shards in which all such keys have a delete in the log.
 struct Found {

@@ -9,7 +9,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::Space;
 
 use super::allowance::Allowance;
-use super::timers::Timers;
+use super::timers::{LATE, Timers};
 use crate::context::Context;
 use crate::context::asker::Waiter;
 use crate::pace::{Every, Pace, Rate};
@@ -90,6 +90,11 @@ impl Reaper {
     /// Whether each of the shard's records that expire was given a timer, or is in upkeep.
     pub fn has_timed(&self, shard: &ShardState) -> bool {
         !shard.lacks_timers && self.walking.is_none_or(|(id, _)| id != shard.id)
+    }
+
+    /// How many keys it can take up before they are [late](LATE).
+    pub fn deletes_in_time(&self) -> usize {
+        (self.speeds[0].max(SPEEDS.0) as f64 * LATE.as_secs_f64()) as usize
     }
 
     fn set_speeds(&mut self, ctx: &Context, written: u64, spare: Option<u64>) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
-use hotshard_format::time::UnixMillis;
+use hotshard_format::time::{NotAhead, UnixMillis};
 
 use crate::context::Context;
 use crate::steward::write::ids::forgetting_time;
@@ -19,6 +19,9 @@ const BYTES: u64 = 32;
 const PART_OF_MEMORY: u64 = 16;
 const COUNTS: (u64, u64) = (8, 1 << 22);
 const SIZE_UNIT: u32 = 64;
+/// A delete that has not begun this long after its time would keep lookups waiting for longer than a
+/// raise of the time that has [passed](super::passed) does.
+pub const LATE: Duration = Duration::from_millis(5);
 
 /// When a record is to go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +68,8 @@ pub struct Timers {
     pub written: (u64, u64),
     /// The bytes of hashes that expiry has stored again since this was last taken.
     pub rewritten: u64,
+    /// The expiry of a key that a lookup has found [late](LATE), since this was last taken.
+    pub missed: Option<UnixMillis>,
 }
 
 impl Timers {
@@ -98,6 +103,22 @@ impl Timers {
         let firsts = self.queues.iter().filter_map(|queue| queue.due.first_key_value());
         let (&(at, of), &units) = firsts.min_by_key(|((at, _), _)| at.left(ctx))?;
         Some((at, of, u32::from(units) * SIZE_UNIT))
+    }
+
+    /// Takes note that a lookup has come to the steward for this record.
+    pub fn note_lookup(&mut self, record: Record<'_>, wall: NotAhead) {
+        let is_late = |at: &UnixMillis| NotAhead(*at).until(wall.0) >= LATE;
+        self.missed = record.first_expiry().filter(is_late).max(self.missed);
+    }
+
+    /// The time of the `nth` key among those that are due after `from`, if that is due `by` then.
+    #[inline]
+    pub fn nth_key_in(&self, nth: usize, from: UnixMillis, by: UnixMillis) -> Option<UnixMillis> {
+        let [first, last] = [from.min(by), by].map(|at| (End::Key(at), Fingerprint(u64::MAX)));
+        match self.queues[0].due.range(first..last).nth(nth)?.0.0 {
+            End::Key(at) => Some(at),
+            End::Ids(_) => None,
+        }
     }
 
     /// Whether a key's timer, kept or dropped, is for `time` or earlier.

@@ -117,6 +117,9 @@ impl WriteStep<'_> {
             }
         }
         self.ctx.counters.expirations += u64::from(expired);
+        if expired && matches!(self.queue.writes()[0].write, Write::Inspect) {
+            own_record.inspect(|record| self.timers.note_lookup(*record, self.ctx.wall));
+        }
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let lacks_slot =
             lost && place.is_none_or(|it| it.1.is_empty()) && all.clone().any(is_nameless);

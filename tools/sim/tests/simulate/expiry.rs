@@ -1,0 +1,103 @@
+//! Keys that readers call expired before their deletes are logged.
+
+use hotshard_sim::*;
+
+use crate::clocks::{HOUR, step};
+use crate::script::{assert_passes, assert_reaches, at, crash, on, plan};
+
+const DUE: u64 = 2000;
+const AT_ONCE: &str = "lookups_expired_at_once";
+
+/// Thousands of caps expire in one instant, while clients read them.
+fn together(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.shards, plan.setup.first_buckets) = (4, 1024);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (128 << 10, 32 << 20);
+    plan.setup.tuning.no_reader = false;
+    plan.load = Load {
+        span: (DUE + 1500) * MILLI,
+        keys: 10_000,
+        hot_keys: 10_000,
+        caps: true,
+        most_value_bytes: 20,
+        expiring_percent: 100,
+        expire_at: Some(DUE * MILLI),
+        rate: 2000,
+        write_percent: 5,
+        ..plan.load
+    };
+    plan
+}
+
+#[test]
+fn lookups_of_keys_that_expire_together_do_not_wait_for_their_deletes() {
+    let counts = assert_passes(3, together).counts;
+    println!("{counts:#?}");
+    assert!(counts[AT_ONCE] > 4 * counts["lookups_expired"], "{counts:#?}");
+}
+
+/// The steward, the leader or a server dies as the time is raised, or a node's clock steps back.
+#[test]
+fn no_fault_brings_back_a_key_that_expired_with_many_others() {
+    assert_reaches(&[AT_ONCE], 8, |seed| {
+        let who = [Who::Owner, Who::Leader, Who::AnyServer, Who::AnyNode][seed as usize % 4];
+        let fault = if seed % 4 == 3 { Fault::StepWall { millis: -HOUR } } else { crash(2000) };
+        let scenes = vec![at(DUE + seed % 20, who, &[(0, Who::Subject, fault)])];
+        Plan { scenes, ..together(seed) }
+    });
+}
+
+/// Stewards have no room for timers, so their deletes always lag. Clients keep changing the times of keys and fields.
+fn lagging(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.shards, plan.setup.node_memory) = (3, 4 << 10);
+    (plan.setup.first_buckets, plan.setup.tuning.no_reader) = (64, false);
+    plan.load = Load {
+        keys: 200,
+        hot_keys: 30,
+        most_value_bytes: 20,
+        campaigns: seed % 2 == 1,
+        expiring_percent: 100,
+        rate: 4000,
+        write_percent: 25,
+        hurried_percent: 0,
+        ..plan.load
+    };
+    plan
+}
+
+/// Again and again, a steward's append reaches a server late, and then its swaps do.
+pub fn lagging_with_late_changes(seed: u64) -> Plan {
+    let held = |nth: u64| {
+        let others = Hosts::only(Host::Server((seed + nth) as usize % 3));
+        let hold = |span| Fault::Hold { others, way: Way::Out, span };
+        [
+            (0, Who::Subject, hold(20 * MILLI)),
+            (20 * MILLI + 100 * MICRO, Who::Subject, hold(40 * MILLI)),
+        ]
+    };
+    let scenes = (0..24).map(|nth| on(100 + 70 * nth, Cue::Write, &held(nth))).collect();
+    Plan { scenes, ..lagging(seed) }
+}
+
+/// The nodes' clocks are stepped a little, each by its own amount.
+pub fn lagging_with_skewed_clocks(seed: u64) -> Plan {
+    let skew = |nth: usize| {
+        at(
+            300 * nth as u64,
+            Who::Owner,
+            &step(Hosts::only(Host::Node(nth % 3)), [30, -20][nth % 2]),
+        )
+    };
+    Plan { scenes: (1..6).map(skew).collect(), ..lagging(seed) }
+}
+
+#[test]
+fn a_change_that_races_with_expiry_wins_or_loses_for_all_readers() {
+    assert_reaches(&[AT_ONCE], 12, lagging_with_late_changes);
+}
+
+#[test]
+fn readers_agree_on_what_has_expired_although_their_clocks_do_not() {
+    assert_reaches(&[AT_ONCE], 12, lagging_with_skewed_clocks);
+}
