@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub shards: u32,
     pub segment_bytes: u32,
-    /// The size of each shard's first table. See [`Config::buckets_for`].
+    /// The size of each shard's first table, if that is wide. See [`Config::buckets_for`].
     pub first_buckets: u32,
     /// The memory servers' addresses. The cluster forms when all of them, and at least two, answer.
     pub servers: Vec<String>,
@@ -70,7 +70,7 @@ impl Config {
     pub fn buckets_for(keys: u64, shards: u32) -> u32 {
         let mean = keys.div_ceil(shards.max(1).into());
         let fullest = mean + 4 * mean.isqrt();
-        Layout::default().buckets_for(fullest).clamp(2, Cursor::BUCKETS.into()) as u32
+        Layout::Wide.buckets_for(fullest).clamp(2, Cursor::BUCKETS.into()) as u32
     }
 
     /// How many of `members` are stewards, unless memory or load calls for more. Each node's frames

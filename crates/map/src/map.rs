@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use hotshard_format::slot::Slot;
@@ -25,6 +26,7 @@ pub struct Settings {
     pub shards: u32,
     pub segment_bytes: u32,
     /// The size of each shard's first table.
+    /// Until the cluster has formed it is the size of a wide table, and from then on that of the first ones.
     pub first_buckets: u32,
 }
 
@@ -236,6 +238,13 @@ impl Map {
     /// Whether both of the segment's replicas were given a footer, so that zeros there are damage.
     pub fn is_footed(&self, id: SegmentId) -> bool {
         self.footed.contains(&id)
+    }
+
+    /// Whether the pool can spare the room for every shard to have narrow tables of this size. They may take two fifths
+    /// of it, which is their share with tiny values in a pool that is 70% live.
+    pub fn affords_narrow(&self, buckets: u32) -> bool {
+        let pool: u64 = self.servers.values().map(|server| server.region_bytes).sum();
+        2 * u64::from(self.settings.shards) * u64::from(buckets) * BUCKET_BYTES <= pool / 5 * 2
     }
 
     /// Every segment, with its id.

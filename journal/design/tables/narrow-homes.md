@@ -53,7 +53,10 @@ So every rule about sizes is written in *capacity*, and the planner counts the s
 The map names each table's layout, which is three numbers. Tables of 0.5.0 are wide and open as they are.
 A table changes its layout only together with its size, since a scan notices new places only by that. So a repair keeps it, and growing or shrinking converts it.
 
-The wide layout is no leftover. A table of 1 GiB cannot grow, so it is wide, and a shard holds as many keys as before. A table that shrinks because the pool is short of room turns wide, and a wide one that grows in such a pool stays so.
+The wide layout is no leftover. A table of 1 GiB cannot grow, so it is wide, and a shard holds as many keys as before. A table that changes its size while the pool is short of room turns wide.
+
+At first every new table was narrow. A test's cluster, whose tables had taken over half of the pool, then no longer formed, and nor would an operator's with such settings.
+So tables are narrow only if all of them would take at most two fifths of the pool. That is their share with tiny values at 70% live, and the usual keys' is an eighth.
 
 An upgraded pool whose tables never change their size keeps reading 256 bytes. To convert it unasked would take room that its operator has not planned for.
 

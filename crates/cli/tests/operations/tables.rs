@@ -4,7 +4,7 @@ use hotshard_client::{Config, REQUEST_LIMIT, Route, Store, Tuning};
 use hotshard_cluster::{Role, Signal, Spec};
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::footer::FOOTER;
-use hotshard_format::table::BUCKET_CELLS;
+use hotshard_format::table::{BUCKET_CELLS, Geometry};
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -46,8 +46,13 @@ fn cluster(policy: &str) -> Local {
     })
 }
 
+/// The size of the first tables in a pool with room.
+fn buckets_for(keys: u64, shards: u32) -> u32 {
+    Geometry::wide(hotshard_control::Config::buckets_for(keys, shards)).narrowed().buckets
+}
+
 pub fn table(local: &Local, server: usize) -> Vec<Cell> {
-    let buckets = hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1);
+    let buckets = buckets_for(EXPECTED_KEYS, 1);
     let read = Verb::Read { offset: FIRST_EXTENT, length: buckets * BUCKET_BYTES as u32 };
     let bytes = run(local, server, &[read]);
     Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes))
@@ -204,7 +209,7 @@ fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
             local.cluster.kill(Role::Node, steward).unwrap();
             await_heir(&local, 1);
         }
-        let bytes = u64::from(hotshard_control::Config::buckets_for(3_333_333, 1)) * BUCKET_BYTES;
+        let bytes = u64::from(buckets_for(3_333_333, 1)) * BUCKET_BYTES;
         for at in (0..bytes).step_by(PIECE as usize) {
             let zeros = vec![0; PIECE.min(bytes - at) as usize];
             run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT + at, bytes: &zeros }]);
@@ -351,7 +356,7 @@ fn a_table_that_only_an_absent_server_has_stops_no_put_to_another_shard() {
     let put = |key: &[u8], value: &[u8]| client.get_connection()?.set::<_, _, ()>(key, value);
     let get = |key: &[u8]| client.get_connection()?.get::<_, Option<Vec<u8>>>(key);
     let mut content = local.fill(1);
-    let length = hotshard_control::Config::buckets_for(20_000, 2) * BUCKET_BYTES as u32;
+    let length = buckets_for(20_000, 2) * BUCKET_BYTES as u32;
     let has_key = |&server: &usize| {
         let table = run(&local, server, &[Verb::Read { offset: FIRST_EXTENT, length }]);
         table.chunks(size_of::<Cell>()).any(|cell| cell[..4] != [0; 4])

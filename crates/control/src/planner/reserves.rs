@@ -108,7 +108,7 @@ fn index_bytes(view: View) -> u64 {
         true => view.map.shards.iter().map(|row| row.tables.index_bytes()).sum(),
         false => {
             u64::from(settings.shards)
-                * Geometry::usual(settings.first_buckets).capacity()
+                * Geometry::wide(settings.first_buckets).capacity()
                 * INDEX_BYTES_PER_KEY
         }
     }

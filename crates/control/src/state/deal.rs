@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_map::{Mark, Placement, Shard, Tables};
+use hotshard_format::table::Geometry;
+use hotshard_map::{Change, Mark, Placement, Settings, Shard, Tables};
 
 use super::{State, poolable};
 use crate::Policy;
@@ -115,26 +116,34 @@ impl State {
 
     /// Nothing is allocated before this, so the first tables lie in memory that is still zero.
     pub(super) fn form(&mut self, hints: &Hints) {
+        let wide = Geometry::wide(self.map.settings.first_buckets);
+        let narrow = Some(wide.narrowed()).filter(|it| self.map.affords_narrow(it.buckets));
         if !self.formed()
             && self.lacks_parts().is_none()
-            && let Some(formed) = self.with_first_shards(hints)
+            && let Some(formed) =
+                narrow.into_iter().chain([wide]).find_map(|it| self.with_first_shards(hints, it))
         {
             *self = formed;
         }
     }
 
     /// The state with all shards dealt, unless some table has no place.
-    fn with_first_shards(&self, hints: &Hints) -> Option<Self> {
+    fn with_first_shards(
+        &self,
+        hints: &Hints,
+        Geometry { buckets, layout }: Geometry,
+    ) -> Option<Self> {
         let mut formed = self.clone();
+        formed.change(Change::Settings(Settings { first_buckets: buckets, ..self.map.settings }));
         let mut dealer = Dealer::new(self, hints);
-        let (buckets, mut homes) = (self.map.settings.first_buckets, BTreeMap::<_, Homing>::new());
+        let mut homes = BTreeMap::<_, Homing>::new();
         let choices = LEAST_CHOICES.max(CHOICES_FOR_SERVER * self.map.servers.len());
         let run = (self.map.settings.shards as usize / choices).max(1);
-        let sample = Tables::new(self.next_version(), buckets, []);
+        let sample = Tables { layout, ..Tables::new(self.next_version(), buckets, []) };
         for id in (0..self.map.settings.shards).map(ShardId) {
             let placement = dealer.deal(sample.index_bytes(), 0, true);
             let homing = homes.entry(placement.steward).or_default();
-            let tables = homing.place(&mut formed, buckets, run)?;
+            let tables = Tables { layout, ..homing.place(&mut formed, buckets, run)? };
             let none = MapVersion(0);
             let row = Shard {
                 placement,

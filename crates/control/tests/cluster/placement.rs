@@ -9,7 +9,7 @@ use crate::model::recording::Recording;
 use crate::model::traffic::{Hosts, HotSet, Spell};
 use crate::model::{Cluster, Node, Shape, ms};
 
-const TABLE: u64 = (2048u64 * 8).div_ceil(3) * hotshard_map::INDEX_BYTES_PER_KEY;
+const TABLE: u64 = 2048 * 4 * hotshard_map::INDEX_BYTES_PER_KEY;
 
 fn shape() -> Shape {
     Shape { nodes: 10, shards: 1024, buckets: 2048, segments_per_server: 400, ..Shape::default() }

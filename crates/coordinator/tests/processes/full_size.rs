@@ -38,7 +38,8 @@ impl Rig {
     fn new() -> Self {
         let mut group = Group::new(3);
         let first_buckets = ClusterConfig::buckets_for(KEYS, SHARDS);
-        let tables = u64::from(SHARDS * first_buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
+        let narrow = hotshard_format::table::Geometry::wide(first_buckets).narrowed();
+        let tables = u64::from(SHARDS * narrow.buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
         // The cleaner keeps about a fiftieth free.
         let segments_per_server = (SEGMENTS + tables) * 2 * 102 / 100 / SERVERS as u64;
         let shape =

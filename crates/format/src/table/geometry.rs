@@ -76,9 +76,17 @@ impl Geometry {
         Self { buckets, layout: if buckets < Cursor::BUCKETS { layout } else { Layout::Wide } }
     }
 
-    /// With the usual layout.
-    pub fn usual(buckets: u32) -> Self {
-        Self::new(buckets, Layout::default())
+    pub fn narrow(buckets: u32) -> Self {
+        Self::new(buckets, Layout::Narrow)
+    }
+
+    pub fn wide(buckets: u32) -> Self {
+        Self::new(buckets, Layout::Wide)
+    }
+
+    /// A narrow table for as many keys.
+    pub fn narrowed(self) -> Self {
+        Self::narrow(Layout::Narrow.buckets_for(self.capacity()).min(Cursor::BUCKETS.into()) as u32)
     }
 
     /// The number of keys that it is made for. It is crowded at a quarter more, and inserts fail at over half more.

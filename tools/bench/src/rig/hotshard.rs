@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use hotshard_cluster::{COORDINATORS, Role, Spec};
 use hotshard_control::Config;
+use hotshard_format::BUCKET_BYTES;
+use hotshard_format::table::Geometry;
 use serde_json::json;
 
 use super::cores::{Cores, Load};
@@ -64,7 +66,8 @@ pub fn spec(
     spec.segment_bytes = shape.segment_size.try_into().context("--segment-size is too large")?;
     Config { shards: spec.shards, segment_bytes: spec.segment_bytes, ..Config::default() }
         .check()?;
-    let keys_for = |table| sizes::keys_for(table) * u64::from(spec.shards);
+    let keys_for =
+        |table| table / BUCKET_BYTES * Geometry::wide(1).capacity() * u64::from(spec.shards);
     spec.expected_keys = Some(wishes.table_bytes.map_or(dataset.keys.into(), keys_for));
     let pool = sizes::pool(dataset, stewards, shape.segment_size);
     spec.memory = shape.memory.unwrap_or((pool / u64::from(shape.memory_servers)) >> 20 << 20);

@@ -2,7 +2,7 @@
 
 use hotshard_control::Config;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::table::Layout;
+use hotshard_format::table::Geometry;
 use hotshard_map::INDEX_BYTES_PER_KEY;
 
 use crate::generator::Dataset;
@@ -19,23 +19,25 @@ const SPARE_SEGMENTS: u64 = 12;
 /// The head of a record.
 const RECORD_BYTES: u64 = 24;
 
-/// The size of one replica of the tables.
-fn table_bytes(dataset: &Dataset) -> u64 {
+/// The number of shards, and the table of each. Those that a workload makes large fill the pool, and so are wide.
+fn tables(dataset: &Dataset) -> (u64, Geometry) {
     let cluster = dataset.workload.cluster;
     let shards = cluster.shards.unwrap_or(Config::default().shards);
-    let fitted = || u64::from(Config::buckets_for(dataset.keys.into(), shards)) * BUCKET_BYTES;
-    cluster.table_bytes.unwrap_or_else(fitted).saturating_mul(shards.into())
+    let fitted = Geometry::wide(Config::buckets_for(dataset.keys.into(), shards)).narrowed();
+    let given = |bytes| Geometry::wide(u32::try_from(bytes / BUCKET_BYTES).unwrap_or(u32::MAX));
+    (shards.into(), cluster.table_bytes.map_or(fitted, given))
 }
 
-/// The keys that tables of so many bytes are made for.
-pub fn keys_for(table_bytes: u64) -> u64 {
-    const MANY: u64 = 1 << 10;
-    table_bytes / BUCKET_BYTES * MANY / Layout::default().buckets_for(MANY)
+/// The size of one replica of the tables.
+fn table_bytes(dataset: &Dataset) -> u64 {
+    let (shards, table) = tables(dataset);
+    shards.saturating_mul(u64::from(table.buckets) * BUCKET_BYTES)
 }
 
 /// The memory that the planner counts for the whole index.
 fn index_bytes(dataset: &Dataset) -> u64 {
-    keys_for(table_bytes(dataset)) * INDEX_BYTES_PER_KEY
+    let (shards, table) = tables(dataset);
+    shards.saturating_mul(table.capacity() * INDEX_BYTES_PER_KEY)
 }
 
 /// Both replicas of every record and table.

@@ -87,11 +87,10 @@ mod tests {
     #[test]
     fn a_table_that_grows_skips_only_the_sizes_that_are_too_small_and_only_within_bounds() {
         let leap = |keys| Leap { keys, most_added: 1 << 20, most_buckets: 1 << 20 };
-        let size =
-            |leap: Leap, old, next| leap.size(old, Geometry::new(next, Layout::Wide)).buckets;
+        let size = |leap: Leap, old, next| leap.size(old, Geometry::wide(next)).buckets;
         let sizes = [0, 352, 353, 5120, 7812].map(|keys| size(leap(keys), 16, 64));
         assert_eq!(sizes, [64, 64, 128, 1024, 1536]);
-        assert_eq!(leap(5120).size(16, Geometry::usual(64)), Geometry::usual(1536));
+        assert_eq!(leap(5120).size(16, Geometry::narrow(64)), Geometry::narrow(1536));
         assert_eq!([65, 256].map(|next| size(leap(7812), 256, next)), [65, 256]);
         assert!(((1 << 19)..=1 << 20).contains(&size(leap(u64::MAX), 16, 64)));
         assert_eq!(size(Leap { most_added: 1000, ..leap(7812) }, 16, 64), 512);

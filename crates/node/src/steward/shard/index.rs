@@ -457,7 +457,7 @@ mod tests {
     use super::*;
 
     fn index_of(buckets: u32) -> Index {
-        Index::new(Geometry::usual(buckets))
+        Index::new(Geometry::narrow(buckets))
     }
 
     /// The keys are spread as by a hash.

@@ -227,6 +227,12 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
+fn grown(ctx: &Context, old: Geometry) -> Geometry {
+    size::grown(old, |buckets| {
+        ctx.map.globals.space == Space::Ample && ctx.map.affords_narrow(buckets)
+    })
+}
+
 /// The size to ask for, once the shard's `keys` are counted.
 fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> Geometry {
     let old @ Geometry { buckets, .. } = shard.index.geometry();
@@ -234,7 +240,7 @@ fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> Geometry {
     let size = if shard.index.has_lost_slots() {
         None
     } else if is_tight {
-        Some(size::grown(old, ctx.map.globals.space == Space::Ample))
+        Some(grown(ctx, old))
     } else if lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room() {
         // The log of a stale table cannot be cleaned until the shard has two replicas again.
         size::snug(buckets, keys, ctx.map.settings.first_buckets)
@@ -346,7 +352,7 @@ impl Rebuilder {
         if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
             let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
             let fits = planned + need <= ctx.config.memory_budget;
-            let next = size::grown(tables.geometry(), true);
+            let next = grown(ctx, tables.geometry());
             let size = self.leap(ctx, shard).map_or(next, |it| it.size(tables.buckets, next));
             let most =
                 most_at_once(tables.bytes() * u64::from(size.buckets / next.buckets), urgent);

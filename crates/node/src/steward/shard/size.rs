@@ -22,15 +22,15 @@ pub fn most_keys(table: Geometry) -> u64 {
     table.capacity() * 5 / 4
 }
 
-/// The table that follows a crowded one. A wide one turns narrow if the pool `is_ample`.
-pub fn grown(old: Geometry, is_ample: bool) -> Geometry {
-    let layout = if is_ample { Layout::Narrow } else { old.layout };
-    let next = Geometry::new(larger(old.buckets), layout);
-    if next.capacity() > most_keys(old) {
+/// The table that follows a crowded one. It is narrow if the pool `affords` that at its size.
+pub fn grown(old: Geometry, affords: impl Fn(u32) -> bool) -> Geometry {
+    let next = Geometry::narrow(larger(old.buckets));
+    let narrow = if next.capacity() > most_keys(old) {
         next
     } else {
-        Geometry::new(larger(next.buckets), layout)
-    }
+        Geometry::narrow(larger(next.buckets))
+    };
+    if affords(narrow.buckets) { narrow } else { Geometry::wide(next.buckets) }
 }
 
 /// Small tables grow fast, so that a bulk load rebuilds them only a few times.
@@ -51,13 +51,13 @@ fn shrunk(buckets: u32, wanted: u32, first: u32, gain: (u32, u32)) -> Option<u32
 
 fn smaller(buckets: u32, keys: u32, least: u32) -> Option<Geometry> {
     let wanted = Layout::Narrow.buckets_for(u64::from(keys) * FILL.1 / FILL.0) as u32;
-    shrunk(buckets, wanted.max(least), least, GAIN).map(Geometry::usual)
+    shrunk(buckets, wanted.max(least), least, GAIN).map(Geometry::narrow)
 }
 
 /// The table for a pool that has no room, which keeps none for keys that are only expected.
 pub fn snug(buckets: u32, keys: u32, first: u32) -> Option<Geometry> {
     let size = shrunk(buckets, Layout::Wide.buckets_for(keys.into()) as u32, first, SNUG_GAIN)?;
-    Some(Geometry::new(size, Layout::Wide))
+    Some(Geometry::wide(size))
 }
 
 /// Watches for a table that deletes have left far too large.
@@ -115,9 +115,9 @@ mod tests {
             buckets in prop_oneof![1u32..3000, 1u32..Cursor::BUCKETS * 3 / 4], is_wide: bool, is_ample: bool,
         ) {
             let old = Geometry::new(buckets, if is_wide { Layout::Wide } else { Layout::Narrow });
-            let new = grown(old, is_ample);
+            let new = grown(old, |_| is_ample);
             prop_assert!(new.capacity() > most_keys(old) && Cursor::tells_apart(buckets, new.buckets));
-            let is_narrow = new.buckets < Cursor::BUCKETS && (is_ample || !is_wide);
+            let is_narrow = new.buckets < Cursor::BUCKETS && is_ample;
             prop_assert_eq!(new.layout == Layout::Narrow, is_narrow);
         }
 
