@@ -7,6 +7,7 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [table-growth](table-growth.md) | 2027-01-05 | How tables grow under traffic. |
 | [scan-cursors](scan-cursors.md) | 2027-01-06 | How a cursor fits 53 bits, and how a scan passes over empty shards. |
 | [expiry-timers](expiry-timers.md) | 2027-01-06 | How keys are deleted on time, and how tables shrink under a scan. |
+| [mass-expiry](mass-expiry.md) | 2027-01-10 | How a reader may call a key expired before its delete is logged, whatever the clocks show. |
 | [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
 | [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
 | [bequests](bequests.md) | 2027-01-08 | Why a giver keeps an index until its heir has it, and what makes a supplied bucket right. |

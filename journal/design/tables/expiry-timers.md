@@ -7,6 +7,8 @@ it checked at most 25,600 records a second. So with short expiries the readers d
 
 ## Reads of expired keys
 
+> [Mass expiry](mass-expiry.md) has since built the third option.
+
 | Option | Verdict |
 |---|---|
 | The origin answers "absent" by its own clock | Not built. A node with a slower clock would bring the key back, and expiry is promised to be for good. |
