@@ -29,7 +29,10 @@ fn modernised(body: &[u8]) -> Result<Value, String> {
 fn modernise(state: &mut Value) {
     remove(state, "turned_owned");
     insert(state, "checksum", &0u64);
-    insert(state, "judging", &State::default().judging);
+    // Any steward's tail may have a change that was judged before the time that has passed.
+    let mut stewards = Vec::new();
+    edit(state, "holdings.*", &mut |all, _| stewards.extend(all.iter().map(|it| it.0.clone())));
+    insert(state, "judging", &stewards);
     for path in ["map.passed.final_time", "map.passed.forgotten"] {
         insert(state, path, &0u64);
     }

@@ -14,6 +14,7 @@ impl Node {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         self.origin.audit();
         steward.audit();
+        steward.audit_passed(ctx);
         ctx.pool.audit();
         ctx.peers.audit();
         if !ctx.is_member() {

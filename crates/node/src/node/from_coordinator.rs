@@ -114,6 +114,7 @@ impl Node {
             touched = Touched::everything(&self.ctx.map);
         }
         let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
+        steward.follow_passed(ctx);
         ctx.pool.follow(&ctx.map, ctx.now, &mut self.links);
         let gone = ctx.peers.follow(&ctx.map, ctx.now, &mut self.links);
         if !touched.shards.is_empty() {

@@ -11,13 +11,13 @@ const AT_ONCE: &str = "lookups_expired_at_once";
 /// Thousands of caps expire in one instant, while clients read them.
 fn together(seed: u64) -> Plan {
     let mut plan = plan(seed);
-    (plan.setup.shards, plan.setup.first_buckets) = (4, 1024);
+    (plan.setup.shards, plan.setup.first_buckets) = (4, 2048);
     (plan.setup.segment_bytes, plan.setup.region_bytes) = (128 << 10, 32 << 20);
     plan.setup.tuning.no_reader = false;
     plan.load = Load {
         span: (DUE + 1500) * MILLI,
-        keys: 10_000,
-        hot_keys: 10_000,
+        keys: 20_000,
+        hot_keys: 20_000,
         caps: true,
         most_value_bytes: 20,
         expiring_percent: 100,
@@ -32,7 +32,6 @@ fn together(seed: u64) -> Plan {
 #[test]
 fn lookups_of_keys_that_expire_together_do_not_wait_for_their_deletes() {
     let counts = assert_passes(3, together).counts;
-    println!("{counts:#?}");
     assert!(counts[AT_ONCE] > 4 * counts["lookups_expired"], "{counts:#?}");
 }
 
@@ -66,15 +65,14 @@ fn lagging(seed: u64) -> Plan {
     plan
 }
 
-/// Again and again, a steward's append reaches a server late, and then its swaps do.
+/// Again and again, the answers to a steward's append come late, and then its swaps reach one server late. So it
+/// confirms the version that raises the time, while a change from before is not published.
 pub fn lagging_with_late_changes(seed: u64) -> Plan {
     let held = |nth: u64| {
         let others = Hosts::only(Host::Server((seed + nth) as usize % 3));
-        let hold = |span| Fault::Hold { others, way: Way::Out, span };
-        [
-            (0, Who::Subject, hold(20 * MILLI)),
-            (20 * MILLI + 100 * MICRO, Who::Subject, hold(40 * MILLI)),
-        ]
+        let answers = Fault::Hold { others: Hosts::SERVERS, way: Way::In, span: 20 * MILLI };
+        let swaps = Fault::Hold { others, way: Way::Out, span: 40 * MILLI };
+        [(0, Who::Subject, answers), (20 * MILLI - 10 * MICRO, Who::Subject, swaps)]
     };
     let scenes = (0..24).map(|nth| on(100 + 70 * nth, Cue::Write, &held(nth))).collect();
     Plan { scenes, ..lagging(seed) }

@@ -174,6 +174,13 @@ impl Log {
         BatchNumber(self.finished.0 + self.closed.len() as u64)
     }
 
+    /// Whether all changes in the batches before this one are published.
+    pub fn has_published(&self, end: BatchNumber) -> bool {
+        let closed = self.closed.iter().map(|it| it.unpublished);
+        let all = closed.chain(self.open.changes().map(|it| it.list.len()));
+        all.take(end.0.saturating_sub(self.finished.0) as usize).all(|count| count == 0)
+    }
+
     /// The first batch that has no change yet.
     pub fn unused_number(&self) -> BatchNumber {
         BatchNumber(self.open_number().0 + self.open.lengths().count() as u64)

@@ -33,15 +33,27 @@ pub struct Passing {
 }
 
 impl Steward {
+    /// Must be told of each new map before it judges a write by that.
+    pub fn follow_passed(&mut self, ctx: &Context) {
+        if self.passing.seen.0 != ctx.map.passed.raised {
+            self.passing.seen = (ctx.map.passed.raised, self.log.unused_number());
+            self.passing.confirming.reset();
+        }
+    }
+
+    /// No change can bring back a key that has expired by the final time.
+    pub fn audit_passed(&self, ctx: &Context) {
+        let (passed, judged_earlier) = (ctx.map.passed, self.passing.seen.1);
+        let is_awaited = passed.is_none() || !passed.is_final();
+        assert!(is_awaited || self.log.has_published(judged_earlier), "a time is final too early");
+    }
+
     pub fn pass_time(&mut self, ctx: &mut Context, clocks: &WallClocks) {
         let (passed, passing, timers) =
             (ctx.map.passed, &mut self.passing, &mut self.writes.timers);
         if !passed.is_final() {
-            if passing.seen.0 != passed.raised {
-                passing.seen = (passed.raised, self.log.unused_number());
-                passing.confirming.reset();
-            }
-            let has_published = self.log.published >= passing.seen.1 && !self.shards.ids.is_empty();
+            let has_published =
+                self.log.has_published(passing.seen.1) && !self.shards.ids.is_empty();
             if has_published && passing.confirming.proposal_due(ctx.now) {
                 ctx.proposals.push(Proposal::Judged { raised: passed.raised });
             }
