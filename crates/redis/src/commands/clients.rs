@@ -1,13 +1,14 @@
 //! `CLIENT`: what clients say about themselves, and can learn of each other.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use hotshard_client::Moment;
 
 use super::{
     Context, Handled, Refusal, SYNTAX, bad_subcommand, help, integer, is, lowercase, quoted,
 };
+use crate::acl::DEFAULT;
 use crate::resp::{Protocol, Words};
 
 /// The longest name of a client or of its library.
@@ -22,29 +23,41 @@ pub type Roster = BTreeMap<u32, Client>;
 
 pub struct Client {
     address: Option<SocketAddr>,
+    /// The address of this host that it dialled.
+    pub(super) local: Option<IpAddr>,
     since: Moment,
     pub(super) protocol: Protocol,
     pub(super) name: String,
-    library: String,
+    pub(super) user: String,
+    pub(super) library: String,
     library_version: String,
 }
 
 impl Client {
-    pub fn new(address: Option<SocketAddr>, since: Moment) -> Self {
+    pub fn new(address: Option<SocketAddr>, local: Option<IpAddr>, since: Moment) -> Self {
         let (protocol, name, library, library_version) = Default::default();
-        Self { address, since, protocol, name, library, library_version }
+        Self {
+            address,
+            local,
+            since,
+            protocol,
+            name,
+            user: DEFAULT.into(),
+            library,
+            library_version,
+        }
     }
 
     pub(super) fn forget_names(&mut self) {
-        *self = Self::new(self.address, self.since);
+        *self = Self::new(self.address, self.local, self.since);
     }
 
     fn line(&self, id: u32, now: Moment) -> String {
-        let Self { name, library, library_version, .. } = self;
+        let Self { name, user, library, library_version, .. } = self;
         let address = self.address.map_or("unix:0".into(), |address| address.to_string());
         let (age, resp) = ((now - self.since).as_secs(), self.protocol as u8);
         format!(
-            "id={id} addr={address} name={name} age={age} flags=N db=0 sub=0 psub=0 user=default \
+            "id={id} addr={address} name={name} age={age} flags=N db=0 sub=0 psub=0 user={user} \
              resp={resp} lib-name={library} lib-ver={library_version}\n"
         )
     }
