@@ -59,6 +59,7 @@ fn verb_cue(verb: Verb) -> Option<Cue> {
 fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
     match proposal {
         Proposal::EndEpoch { .. } => Some(Cue::ProposeReshape),
+        Proposal::Passed(_) => Some(Cue::ProposePassed),
         Proposal::Draft { .. } => Some(Cue::ProposeDraft),
         Proposal::Seal { .. } | Proposal::SealPlain { .. } => Some(Cue::ProposeSeal),
         Proposal::Cleaned { .. } => Some(Cue::ProposeCleaned),

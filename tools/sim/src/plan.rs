@@ -176,6 +176,7 @@ pub enum Cue {
     /// Write to a twin.
     Copy,
     ProposeCopied,
+    ProposePassed,
 }
 
 /// A host, named by its part at the moment.

@@ -38,12 +38,13 @@ fn lookups_of_keys_that_expire_together_do_not_wait_for_their_deletes() {
 /// The steward, the leader or a server dies as the time is raised, or a node's clock steps back.
 #[test]
 fn no_fault_brings_back_a_key_that_expired_with_many_others() {
-    assert_reaches(&[AT_ONCE], 8, |seed| {
-        let who = [Who::Owner, Who::Leader, Who::AnyServer, Who::AnyNode][seed as usize % 4];
+    let tally = assert_passes(12, |seed| {
+        let who = [Who::Subject, Who::Leader, Who::AnyServer, Who::AnyNode][seed as usize % 4];
         let fault = if seed % 4 == 3 { Fault::StepWall { millis: -HOUR } } else { crash(2000) };
-        let scenes = vec![at(DUE + seed % 20, who, &[(0, Who::Subject, fault)])];
+        let scenes = vec![on(0, Cue::ProposePassed, &[(seed / 4 * 3 % 10 * MILLI, who, fault)])];
         Plan { scenes, ..together(seed) }
     });
+    assert!(tally.counts[AT_ONCE] > 0 && tally.counts["recoveries"] > 0, "{:#?}", tally.counts);
 }
 
 /// Stewards have no room for timers, so their deletes always lag. Clients keep changing the times of keys and fields.
