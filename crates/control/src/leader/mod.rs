@@ -274,6 +274,8 @@ fn patience(proposal: &Proposal, view: View) -> Duration {
     match proposal {
         _ if !view.map.globals.space.has_room() => Duration::ZERO,
         Proposal::AllocateAhead { .. } => LEISURELY_GAP,
+        // An heir that has no segment yet holds its writes back.
+        Proposal::Allocate { ordinal: 0, .. } => Duration::ZERO,
         Proposal::Allocate { avoid, .. } if avoid.iter().all(Option::is_none) => ROUTINE_GAP,
         Proposal::Footed { is_urgent: false, segments } if segments.len() == 1 => LEISURELY_GAP,
         Proposal::Footed { is_urgent: false, .. } | Proposal::Copied { .. } => ROUTINE_GAP,
