@@ -161,7 +161,7 @@ fn under_heavy_writes_an_empty_server_gets_about_twice_its_share_of_new_segments
 
 /// Twenty nodes and sixteen servers on such hosts, under auctions that keep the stewards over half busy.
 fn among_tenants(unrest: f64, seed: u64) -> (Cluster, Tenants) {
-    let index_budget = 175 * 64 * hotshard_map::INDEX_BYTES_PER_BUCKET;
+    let index_budget = 175 * 64 * 4 * hotshard_map::INDEX_BYTES_PER_KEY;
     let shape = Shape { nodes: 20, servers: 16, shards: 2048, buckets: 64, ..Shape::default() };
     let mut cluster =
         Cluster::formed(&Shape { index_budget, segments_per_server: 1000, seed, ..shape });
