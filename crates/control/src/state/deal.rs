@@ -122,7 +122,9 @@ impl State {
     /// Nothing is allocated before this, so the first tables lie in memory that is still zero.
     pub(super) fn form(&mut self, hints: &Hints) {
         let wide = Geometry::wide(self.map.settings.first_buckets);
-        let narrow = Some(wide.narrowed()).filter(|it| self.map.affords_narrow(it.buckets));
+        // A table of one bucket has no homes to narrow.
+        let narrow = Some(wide.narrowed())
+            .filter(|it| wide.homes() > 0 && self.map.affords_narrow(it.buckets));
         if !self.formed()
             && self.lacks_parts().is_none()
             && let Some(formed) =
