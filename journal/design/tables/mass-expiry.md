@@ -53,7 +53,12 @@ Its first version let two lookups overlap, and had not ended after 200 s. Lookup
 
 ## Results
 
-RESULTS
+In the case above, on 8 cores of a busy host and with a development build, 1.1% of the auctions failed in the 6 s after the expiry, against 0.4% before it. Of the lookups, 1,679 went to a steward.
+
+The simulator's scripts are in `tools/sim/tests/simulate/expiry.rs`. With the reader's own clock, the first run with skewed clocks brings ten keys back.
+Without step 2, no history had shown a wrong answer after 45 s of runs, since a `PERSIST` must fall into a few milliseconds. So the simulator also checks after each turn that no steward has an unpublished change from before the final time. That fails in the fifth run.
+
+A test of the bridge's snapshots found one more gap. A pool that is upgraded with a time in its map has dead stewards whose tails are not replayed, so those count as unconfirmed.
 
 ## What is left
 

@@ -67,7 +67,12 @@ Overflow buckets of four cells would save 256 more, which is by estimate 12 for 
 
 ## Results
 
-RESULTS
+These are single runs of development builds on 8 cores of a busy host: 3 bidders, 2 servers, 2M keys and 600,000 lookups a second for 5 s. The bytes include the updates that a bidder stewards.
+
+| Workload | Bytes for each lookup, before | After |
+|---|---|---|
+| `auction` | 494 | 396 |
+| `tiny-values` | 313 | 190 |
 
 ## The cost
 
