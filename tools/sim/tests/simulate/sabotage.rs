@@ -214,24 +214,26 @@ fn detached(mut plan: Plan) -> Plan {
 }
 
 /// These scripts break a lookup that lacks its rule, so they would break one that a detached reader makes without it.
-#[test]
-fn a_detached_reader_keeps_the_rules_of_lookups() {
-    type Script = fn(u64) -> Plan;
-    let scripts: [(Rule, Script); 9] = [
-        (Rule::SameTables, reads_of_a_replaced_table),
-        (Rule::OnlySettled, uneven_tables),
-        (Rule::HeedBypass, crate::watermarks::unconfirmed_in_silence),
-        (Rule::CircleAfterSlot, frozen_direct_reader),
-        (Rule::WholeCircle, evicted_reader_of_a_stale_table),
-        (Rule::VoucherInOrder, lost_invalidation),
-        (Rule::DirectLease, late_swaps),
-        (Rule::WallBound, frozen_reader_of_expired_keys),
-        (Rule::MissedTime, frozen_past_limits),
-    ];
-    for (rule, script) in scripts {
-        assert_caught(rule, |seed| detached(script(seed)));
-        assert_reaches(&["reader detached"], 12, |seed| detached(script(seed)));
-    }
+macro_rules! rules_of_lookups {
+    ($($test:ident: $rule:ident, $script:expr;)*) => {
+        $(#[test]
+        fn $test() {
+            assert_caught(Rule::$rule, |seed| detached($script(seed)));
+            assert_reaches(&["reader detached"], 12, |seed| detached($script(seed)));
+        })*
+    };
+}
+
+rules_of_lookups! {
+    detached_same_tables: SameTables, reads_of_a_replaced_table;
+    detached_only_settled: OnlySettled, uneven_tables;
+    detached_heed_bypass: HeedBypass, crate::watermarks::unconfirmed_in_silence;
+    detached_circle_after_slot: CircleAfterSlot, frozen_direct_reader;
+    detached_whole_circle: WholeCircle, evicted_reader_of_a_stale_table;
+    detached_voucher_in_order: VoucherInOrder, lost_invalidation;
+    detached_direct_lease: DirectLease, late_swaps;
+    detached_wall_bound: WallBound, frozen_reader_of_expired_keys;
+    detached_missed_time: MissedTime, frozen_past_limits;
 }
 
 macro_rules! rules {
