@@ -49,6 +49,9 @@ These are test builds with 3 bidders and 2M keys, on a busy Xeon whose other wor
 
 With connections of its own, the first row had 0.030 frames for a lookup. At a period of 0.3 ms, 8% of the batches waited for a watermark, against under 2% with one thread. Posting it before all other work gave 5%, in one disturbed run.
 
+Tokio tasks gain too, though a bidder then has four threads on two cores. Offered 1.8M, once each, they completed 0.96M with one thread for the node and 1.48M with two, where a pipeline completed it all.
+The library's part of their thread is small: no function of it has 0.5% of the process's samples. For single keys, the bookkeeping of jobs is about a tenth of a flat profile. Neither was changed.
+
 ## What keeps it safe
 
 - The reader gets the member's inputs in their order, so it is the member's own reader a little later.
@@ -58,6 +61,7 @@ With connections of its own, the first row had 0.030 frames for a lookup. At a p
 
 The simulator runs both halves, and pauses one alone. One of its first 1,100 plans had a reader that served an expired field, in a plan with a freeze of 32 ms. The member had passed on the bound on the stewards' wall clocks as of now, and not as of when
 it heard it, which drops a freeze that only the reader has found. With that changed the plan passes. The run was not traced further.
+The tests fail if the member passes no invalidation or no map on, or if the reader's leases never end. The order of notes and frames on real sockets is checked only by reading `client/src/links.rs`.
 
 Once the verbs rode, the faults that wait for a swap or an append no longer struck, since the simulator looked only at the member's frames. The test that switches the rules of lookups off showed that.
 
