@@ -49,6 +49,9 @@ These are test builds with 3 bidders and 2M keys, on a busy Xeon whose other wor
 
 With connections of its own, the first row had 0.030 frames for a lookup. At a period of 0.3 ms, 8% of the batches waited for a watermark, against under 2% with one thread. Posting it before all other work gave 5%, in one disturbed run.
 
+Three runs each in turn, with 4 bidders at 2.2M while the machine was busier, told less. The auctions' p99 was over 2,000, 166 and 27 ms with one thread, and 133, 16 and 121 with two. We did not find the cause of those stalls.
+A change of threads in the first 100 ms of a run showed none that one thread did not have.
+
 Tokio tasks gain too, though a bidder then has four threads on two cores. Offered 1.8M, once each, they completed 0.96M with one thread for the node and 1.48M with two, where a pipeline completed it all.
 The library's part of their thread is small: no function of it has 0.5% of the process's samples. For single keys, the bookkeeping of jobs is about a tenth of a flat profile. Neither was changed.
 
