@@ -17,12 +17,12 @@ So we ran it in two other ways, both on 12 to 16 cores of a Xeon VM whose other 
 | The search for better homes of tables went over every server for every shard. | It took nearly all of the leader's deciding thread, and there were 14 entries a second. | It searches only for a table that could gain, and ends a turn after 50,000 looks. |
 | Raft's own copy of the state was changed on Raft's thread. | Forming cost an election or two, and one or two evictions. | Entries are applied on another thread. Four later runs formed with no eviction, in 2.7 to 4.8 s from the first node's start. |
 | A restart replayed up to 4,096 entries, which may hold 100,000 allocations. | A follower served again after 7 to 9 s. | A snapshot follows each 0.5 s of applying. With the next row, it now takes 0.4 to 0.7 s. |
-| Counting the supply took five passes and four sorts, and choosing a twin's server did that for every server. | Half of the time of the first seconds after a server's death | One pass, and no count for each server unless room is short. Followers' busiest second then fell from about 170% of a core to 80%. |
+| Counting the supply took five passes and four sorts, and choosing a twin's server did that for every server. | About half of the time of the first seconds after a server's death | One pass, and no count for each server unless room is short. Followers' busiest second then fell from about 170% of a core to 80%. |
 | The end of each stamp's visit copied the list of servers, and went over it several times. | Over a third of Raft's thread in a load | The notes are shared, and a visit looks only at its own server. |
 | Each entry stamps each server, which is 7 ms of each coordinator's time. | Followers took 65% of a core at 77 entries a second. | Entries are 125 µs apart for each server. Followers take 48% at 35. |
-| Each server got 11 new connections a second, and each tick of the probes was quadratic. | Most of an idle coordinator's time in the kernel | The leader makes 200 probes a second of steady servers, and each coordinator 100 dials. |
+| Each server got 11 new connections a second, and each tick of the probes was quadratic. | The idle leader spent 38% of its time in the kernel. | The leader makes 200 probes a second of steady servers, and each coordinator 100 dials. |
 | Every member proposes the sweep of every server after an eviction, in the same queue as the recovery's steps. | By reading: 400 members overflow that queue. | Each sweep is queued once. |
-| Finding the largest server was quadratic, at every tick. | About a fifth of the leader's deciding thread in a load | Servers that are alike are counted once. |
+| Finding the largest server was quadratic, at every tick. | Probably the lookups that were a fifth of the leader's deciding thread in a load | Servers that are alike are counted once. |
 | Posting a watermark was quadratic in the servers. | 9% of an idle steward | Its list is in the servers' order. |
 
 Rows that give no figure after the change were not timed alone. Halfway through these changes, real idle processes showed 22 to 32% for the leader and 7 to 11% for a follower.
@@ -40,7 +40,7 @@ With real processes, a node and one of 190 servers were killed under light traff
 
 ## What is not settled
 
-- **The rehearsal ends by failing its own check, that no live node is evicted.** Two of four runs evicted stand-ins while the pool filled, and all that got as far as the crowd did there, up to 32 at once.
+- **The rehearsal ends by failing its own check, that no live node is evicted.** Three of four runs evicted stand-ins while the pool filled, and all that got as far as the crowd did there, up to 32 at once.
   In the runs where we looked, each was one of the 40 that share a lock, and none of the 400 that do not. So we suspect the stand-ins, but have not shown it.
 - **400 members that join at once** had their leases after 10.5 s in the last run. Two earlier runs, in which each kept a whole map, did not get there.
   400 real nodes joined in about 16 s beside four servers, but saturated their 12 cores, and were evicted again and again. On the same cores as the coordinators they starved those, and a recovery stood for over 30 s.
