@@ -18,6 +18,8 @@ pub enum Change {
     Relocation,
     /// With the record to cache, if the key is hot and alone under its tag.
     Value(Option<OwnedRecord>),
+    /// The key is hot, but nobody needs its value.
+    Fleeting,
     /// The key goes, and its record stays as [its tombstone](Slot::buried).
     Burial,
 }
@@ -27,7 +29,7 @@ impl Change {
     pub fn stream(&self) -> Stream {
         match self {
             Self::Relocation => Stream::Moved,
-            Self::Value(Some(_)) => Stream::Hot,
+            Self::Value(Some(_)) | Self::Fleeting => Stream::Hot,
             Self::Value(None) | Self::Burial => Stream::New,
         }
     }
@@ -78,7 +80,7 @@ impl Changes {
         let cached = match change {
             Change::Relocation => return Effect::Relocation,
             Change::Value(cached) => cached,
-            Change::Burial => None,
+            Change::Burial | Change::Fleeting => None,
         };
         Effect::Value(cached.map(|record| {
             self.records.push(Some(record));

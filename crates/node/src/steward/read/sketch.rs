@@ -38,11 +38,19 @@ impl Sketch {
     /// Notes a request, and says whether it makes the key hot. The count then starts again.
     #[inline]
     pub fn sees(&mut self, of: Fingerprint) -> bool {
+        let is_hot = self.is_hot(of);
+        self.cells[locate(of).0] &= !(COUNT * u16::from(is_hot));
+        is_hot
+    }
+
+    /// The same, but the key stays hot for as long as it keeps its cell.
+    #[inline]
+    pub fn is_hot(&mut self, of: Fingerprint) -> bool {
         let (at, mark) = locate(of);
         let cell = &mut self.cells[at];
         let count = if *cell & !COUNT == mark { (*cell & COUNT) + 1 } else { 1 };
-        *cell = mark | (count % SIGHTINGS);
-        count == SIGHTINGS
+        *cell = mark | count.min(SIGHTINGS);
+        count >= SIGHTINGS
     }
 }
 

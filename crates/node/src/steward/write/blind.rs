@@ -91,13 +91,15 @@ impl Logger<'_> {
         if !state.changed {
             return asker.reply(self.ctx, result);
         }
-        let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
+        let is_cached = self.shard.cache.get(of.tag()).is_some();
         let noted = state.noted(self.ctx, key);
         let record = state.record(key).map(|it| Record { value: value.unwrap_or(it.value), ..it });
-        // Another key may have the tag in a bucket that was not searched, or is not here.
-        let is_alone = || self.shard.index.find(of.tag()).is_some_and(|found| found.len() <= 1);
-        let cached = record.filter(|_| is_cached || sketch.sees(of) && is_alone()).map(Into::into);
-        let change = Change::Value(cached);
+        // The next put has no use for this value, so only reads bring a key into the cache and keep it there.
+        let change = match record {
+            Some(record) if is_cached => Change::Value(Some(record.into())),
+            Some(_) if sketch.is_hot(of) => Change::Fleeting,
+            _ => Change::Value(None),
+        };
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
         self.log(of.tag(), place, record, change, (Some((asker, result)), dates));
     }
