@@ -20,3 +20,4 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [what-an-update-costs](what-an-update-costs.md) | 2027-01-09 | Where an update's time goes among crowded bidders, and three small trials. |
 | [cheaper-fields](cheaper-fields.md) | 2027-01-08 | What could be gained on long hashes without a new format. |
 | [patches](patches.md) | 2027-01-10 | How a change to a long hash is logged without the rest of it. |
+| [put-among-workloads](put-among-workloads.md) | 2027-01-10 | Four workloads beside Valkey, and how little of a put is left to take in the write path. |
