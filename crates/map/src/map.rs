@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Checks;
-use hotshard_format::time::{UnixMillis, Uptime};
+use hotshard_format::time::Uptime;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Circles, Cleaning, ClusterVersion, InPlace, Mark, Member, Recovery, Segment, Server, Shard,
-    Twin,
+    Circles, Cleaning, ClusterVersion, InPlace, Mark, Member, Passed, Recovery, Segment, Server,
+    Shard, Twin,
 };
 
 /// What is fixed when a cluster is created.
@@ -25,6 +26,7 @@ pub struct Settings {
     pub shards: u32,
     pub segment_bytes: u32,
     /// The size of each shard's first table.
+    /// Until the cluster has formed it is the size of a wide table, and from then on that of the first ones.
     pub first_buckets: u32,
 }
 
@@ -117,22 +119,6 @@ pub struct Map {
     pub footed: BTreeSet<SegmentId>,
     pub twins: BTreeMap<SegmentId, Twin>,
     pub feed: crate::Feed,
-}
-
-/// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
-/// expired while it cannot log the delete.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Passed {
-    pub time: UnixMillis,
-    /// The version that raised it, and what it was before.
-    pub raised: MapVersion,
-    pub before: UnixMillis,
-}
-
-impl Passed {
-    pub fn is_none(self) -> bool {
-        self == Self::default()
-    }
 }
 
 /// The time by which ids age.
@@ -254,10 +240,11 @@ impl Map {
         self.footed.contains(&id)
     }
 
-    /// No member judges expiry by an earlier time than this, for as long as a key has such an expiry.
-    pub fn passed_for_all(&self) -> UnixMillis {
-        let Passed { time, raised, before } = self.passed;
-        if raised <= self.globals.settled { time } else { before }
+    /// Whether the pool can spare the room for every shard to have narrow tables of this size. They may take two fifths
+    /// of it, which is their share with tiny values in a pool that is 70% live.
+    pub fn affords_narrow(&self, buckets: u32) -> bool {
+        let pool: u64 = self.servers.values().map(|server| server.region_bytes).sum();
+        2 * u64::from(self.settings.shards) * u64::from(buckets) * BUCKET_BYTES <= pool / 5 * 2
     }
 
     /// Every segment, with its id.

@@ -9,7 +9,6 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::Pressure;
 use crate::reports::Reports;
 use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
@@ -20,6 +19,19 @@ use crate::view::View;
 pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 /// The most bytes of tables that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
+
+/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pressure {
+    pub base: f64,
+    pub slope: f64,
+}
+
+impl Pressure {
+    pub fn at(self, load: f64) -> f64 {
+        self.base + self.slope * load
+    }
+}
 
 /// A member that is not being evicted.
 #[derive(Debug, Default)]
@@ -117,8 +129,8 @@ pub(super) struct Board<'a> {
     pub advice: BTreeMap<ShardId, Advice>,
     /// How much more advice this turn may give.
     allowance: usize,
-    /// The buckets of all tables.
-    pub buckets: u64,
+    /// The keys that all tables are made for.
+    pub capacity: u64,
 }
 
 impl<'a> Board<'a> {
@@ -141,7 +153,7 @@ impl<'a> Board<'a> {
                 ..Node::default()
             })
             .collect();
-        Self { view, nodes, advice: BTreeMap::new(), allowance, buckets: 0 }
+        Self { view, nodes, advice: BTreeMap::new(), allowance, capacity: 0 }
     }
 
     /// All that the rules know of the nodes, apart from their shards and loads.
@@ -162,7 +174,7 @@ impl<'a> Board<'a> {
         let is_short = |kind, _| kind == Kind::Tables;
         let can_load_all = view.state.census.count_short(view.map, is_short) == 0;
         for ((id, row), heat) in view.map.all_shards().zip(&heat.shards) {
-            self.buckets += u64::from(row.tables.buckets);
+            self.capacity += row.tables.geometry().capacity();
             let advised = outstanding.next_if(|it| it.0 == id).map(|it| it.1);
             let has_bequest = std::iter::from_fn(|| bequests.next_if(|it| it.0 == id)).count() > 0;
             let Placement { steward, owned } = advised.unwrap_or(row.placement);

@@ -43,7 +43,8 @@ impl Rig {
     fn new() -> Self {
         let (mut group, ports) = (Group::new(3), PortRange::reserve(SERVERS as u16).unwrap());
         let first_buckets = ClusterConfig::buckets_for(KEYS, SHARDS);
-        let tables = u64::from(SHARDS * first_buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
+        let narrow = hotshard_format::table::Geometry::wide(first_buckets).narrowed();
+        let tables = u64::from(SHARDS * narrow.buckets) * hotshard_format::BUCKET_BYTES / SEGMENT;
         // The cleaner keeps about a fiftieth free.
         let segments_per_server = (SEGMENTS + tables) * 2 * 102 / 100 / SERVERS as u64;
         let shape =
@@ -181,7 +182,7 @@ impl Rig {
             let awaited = self.nodes[0].0.lock().node.map.globals.awaited;
             self.until("the barriers pass", |node| node.map.globals.settled >= awaited);
         });
-        println!("  every node has the shards dealt out, and the barriers passed: {took:.0?}");
+        println!("  every node has the shards dealt out, and the barriers passed: {took:.1?}");
         thread::sleep(Duration::from_secs(1));
         server.inspect(|nth| self.world.lock().servers[*nth].answers = true);
         if leader.is_some() {
