@@ -27,10 +27,11 @@ mod tests;
 mod twins;
 mod victims;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::table::Geometry;
 use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,8 @@ pub struct State {
     pub(crate) awaited: BTreeMap<Incarnation, hotshard_map::Applicant>,
     /// Who had each index when it was evicted with a table in reach, and the epoch in which that could be offered.
     former_holders: BTreeMap<ShardId, (Incarnation, Epoch)>,
+    /// The stewards that may yet publish a change which they judged before the time that has passed.
+    judging: BTreeSet<Incarnation>,
     /// See [`Self::checksum`].
     checksum: u64,
     /// Empty between commands.
@@ -181,6 +184,7 @@ impl State {
         self.staff_recoveries(&command.hints);
         self.note_crew();
         self.guard_reserve();
+        self.finalize_passed();
 
         let Effects { mut changes, moved, .. } = std::mem::take(&mut self.effects);
         if self.map.globals != globals {
@@ -284,7 +288,9 @@ impl State {
                 self.seal_log(from, trim, &segments, Self::seal_plain);
             }
             Proposal::Footed { segments, .. } => self.footed(from, &segments),
-            Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
+            Proposal::Draft { shard, epoch, buckets, layout } => {
+                self.draft(from, shard, epoch, Geometry::new(buckets, layout))
+            }
             Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start, fed } => {
                 let was_steward = self.stewarded(from, shard, epoch).is_some();
                 match sees_table {
@@ -327,6 +333,7 @@ impl State {
                 self.owe(from, evicted, attempt, replica, part);
             }
             Proposal::Passed(time) => self.pass(time),
+            Proposal::Judged { raised } => self.judged(from, raised),
             Proposal::Reaped { raised, shards } => self.reaped(raised, shards),
             Proposal::Paid { replica, born } => self.paid(replica, born),
             Proposal::TailDamaged { evicted } => self.tail_damaged(from, evicted),
