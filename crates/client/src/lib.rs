@@ -25,6 +25,7 @@
 
 mod alarm;
 mod config;
+mod cores;
 mod engine;
 mod flights;
 mod flow;

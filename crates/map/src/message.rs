@@ -186,6 +186,8 @@ pub struct Report {
     pub micros: u64,
     /// The part of that time in which the node worked or was kept from its work, socket calls aside.
     pub busy_micros: u64,
+    /// The part in which it could not have worked, since the rest of its program had the last core.
+    pub taken_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
     /// About how many lookups it made in each shard's tables, which no steward saw. Those that ran out of time count too.

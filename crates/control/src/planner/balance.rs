@@ -57,6 +57,8 @@ const MEMBER_SECONDS: f64 = 10e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
 /// A node that is busy for this share of its time has none left.
 const FULL: f64 = 0.9;
+/// A node is cramped if it has under this share of another's capacity.
+const CRAMPED: f64 = 0.8;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -108,6 +110,12 @@ fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
     node.busy >= FULL && gauge.is_live && gauge.has_been_steady() && !gauge.is_saturated()
 }
 
+/// Whether a node's own program leaves it far less of a core than another has. Unlike its speed, that is no guess.
+fn is_cramped(node: &Node, board: &Board, gauge: &Gauge) -> bool {
+    let has_more = |at: usize| board.nodes[at].capacity * CRAMPED > node.capacity;
+    gauge.is_live && board.open().any(has_more)
+}
+
 /// The mean length of the queue at a node that is this busy, as in M/M/1, and its slope. Beyond [`FULL`] it goes on
 /// in a straight line, since a real node refuses what it cannot carry.
 fn queue(busy: f64) -> (f64, f64) {
@@ -150,6 +158,7 @@ impl Balancer {
                 is_hot if gauge.is_saturated() && !(is_hot && stands_out) => -EVIDENCE,
                 true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
                 true => excess.min(EVIDENCE_IN_TURN),
+                false if is_cramped(node, board, gauge) => excess.min(EVIDENCE_IN_TURN / 4.0),
                 // Whether that is worth any moves is for the judge to say.
                 false if node.is_suspect => -EVIDENCE,
                 false => excess.min(EVIDENCE_WITHOUT_HEAT),
@@ -163,8 +172,11 @@ impl Balancer {
         let is_proven =
             |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
         let proven = board.nodes.iter().filter(is_proven);
-        if let Some(is_urgent) =
-            proven.map(|node| is_hot(node, gauge) || is_swamped(node, gauge)).max()
+        if let Some(is_urgent) = proven
+            .map(|node| {
+                is_hot(node, gauge) || is_swamped(node, gauge) || is_cramped(node, board, gauge)
+            })
+            .max()
         {
             self.is_urgent = is_urgent;
             self.evidence.clear();

@@ -42,7 +42,8 @@ pub(super) struct Node {
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
-    /// The share of its time for which it was busy, by its last few reports.
+    /// The share of a core that it can have, and the share of that for which it was busy, by its last few reports.
+    pub capacity: f64,
     pub busy: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,

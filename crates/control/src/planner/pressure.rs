@@ -2,7 +2,8 @@
 //!
 //! Busy time shows what load cannot: that a node is slower, or shares its core. But it jumps with
 //! every stall and wanders with the host's other tenants, and a move that chases either is wasted.
-//! So busy time only sets each node's cost for a unit of work, slowly, and load does the rest.
+//! So busy time only sets each node's cost for a unit of work, slowly, and load does the rest. Both are held
+//! against its *capacity*, which is the share of a core that the rest of its program leaves it.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,9 @@ const CHANGE: f64 = 4.0;
 const IDLE: f64 = 0.02;
 /// The weight of the newest report in a node's share of busy time.
 const BUSY_WEIGHT: f64 = 0.4;
+/// Its weight in a node's capacity, and the least that a thread gets beside others that never sleep.
+const CAPACITY_WEIGHT: f64 = 0.2;
+const LEAST_CAPACITY: f64 = 1.0 / 3.0;
 /// The weight of the newest reports in the jitter, as it rises and as it falls. One shift must not
 /// raise it much, nor one lull lower it.
 const JITTER_WEIGHTS: (f64, f64) = (0.1, 0.05);
@@ -82,6 +86,16 @@ impl Cost {
     }
 }
 
+/// What a node's last few reports show.
+#[derive(Clone, Copy, Debug)]
+struct Recent {
+    /// As a share of its capacity.
+    busy: f64,
+    capacity: f64,
+    /// By the newest, over the mean.
+    load: f64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Gauge {
     costs: BTreeMap<Incarnation, Cost>,
@@ -94,8 +108,7 @@ pub(super) struct Gauge {
     loaded_turns: u32,
     /// For how many more turns the traffic is remembered to have been unsteady.
     shaken: u32,
-    /// For each node, its share of busy time and its newest load over the mean.
-    recent: BTreeMap<Incarnation, (f64, f64)>,
+    recent: BTreeMap<Incarnation, Recent>,
     /// The share of busy time that half of the nodes stay within.
     pub typical: f64,
     /// The mean load of a node, and of a shard.
@@ -118,9 +131,8 @@ impl Gauge {
         let serving = || board.nodes.iter().filter(|node| node.serving);
         let mean_load = mean(serving().map(|node| node.load));
         let mean_newest = mean(serving().map(|node| node.newest_load)).max(1.0);
-        let shares: Vec<_> =
-            serving().filter_map(|n| Some((n, busy_share(reports.last(n.id)?)))).collect();
-        let mean_busy = mean(shares.iter().map(|(_, busy)| *busy));
+        let shares: Vec<_> = serving().filter_map(|n| Some((n, reports.last(n.id)?))).collect();
+        let mean_busy = mean(shares.iter().map(|(_, report)| busy_share(report)));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
         let surplus = heat.shards.iter().map(|it| it.direct + it.quick.lookups - it.quick.writes);
@@ -132,7 +144,8 @@ impl Gauge {
         self.recent.retain(|id, _| view.map.members.contains_key(id));
         self.follow(&shares, mean_newest);
         // A spell of lateness says nothing of what a node costs afterwards.
-        let samples = shares.iter().filter(|(node, _)| !node.is_suspect).map(|(node, busy)| {
+        let samples = shares.iter().filter(|(node, _)| !node.is_suspect).map(|(node, report)| {
+            let busy = (report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0);
             (node.id, (busy.max(IDLE / 4.0) / work(node.newest_load / mean_newest)).ln())
         });
         let usual = mean(samples.clone().map(|(_, sample)| sample));
@@ -145,27 +158,33 @@ impl Gauge {
         self.shard_load = mean_load / mean(serving().map(|node| node.holding.shards().into()));
         // The median, so that one node that really changes is not excused by its own change.
         self.wander = median(self.costs.values().map(|cost| cost.wander));
-        let cost = |id| self.costs.get(&id).map_or(1.0, |cost| cost.lasting.exp().clamp(0.25, 4.0));
+        let capacity = |id| self.recent.get(&id).map_or(1.0, |it| it.capacity);
+        let cost = |id| {
+            self.costs.get(&id).map_or(1.0, |it| it.lasting.exp().clamp(0.25, 4.0)) / capacity(id)
+        };
         let mean_use = mean(serving().map(|node| cost(node.id) * work(node.load / mean_load)));
         for node in &mut board.nodes {
             // A change in all nodes' load together shows here first, and is no imbalance.
             node.newest_load *= mean_load / mean_newest;
             let half = cost(node.id) / mean_use * work(0.0);
             node.pressure = Pressure { base: half, slope: half / mean_load };
-            node.busy = self.recent.get(&node.id).map_or(0.0, |(busy, _)| *busy);
+            node.busy = self.recent.get(&node.id).map_or(0.0, |it| it.busy);
+            node.capacity = capacity(node.id);
         }
     }
 
     /// Takes in each serving node's newest busy time and load.
-    fn follow(&mut self, shares: &[(&Node, f64)], mean_load: f64) {
+    fn follow(&mut self, shares: &[(&Node, &Report)], mean_load: f64) {
         let mut changes = Vec::new();
-        for (node, newest) in shares {
+        for (node, report) in shares {
             let load = node.newest_load / mean_load;
-            let (busy, before) = self.recent.entry(node.id).or_insert((*newest, load));
-            *busy += (newest - *busy) * BUSY_WEIGHT;
-            changes.push(load - std::mem::replace(before, load));
+            let newest = Recent { busy: busy_share(report), capacity: capacity(report), load };
+            let recent = self.recent.entry(node.id).or_insert(newest);
+            recent.busy += (newest.busy - recent.busy) * BUSY_WEIGHT;
+            recent.capacity += (newest.capacity - recent.capacity) * CAPACITY_WEIGHT;
+            changes.push(load - std::mem::replace(&mut recent.load, load));
         }
-        self.typical = median(shares.iter().map(|(node, _)| self.recent[&node.id].0));
+        self.typical = median(shares.iter().map(|(node, _)| self.recent[&node.id].busy));
         // A shift onto a few nodes lowers all the others' shares alike.
         let common = median(changes.iter().copied());
         let sample = median(changes.iter().map(|it| (it - common).abs())) / MEDIAN_CHANGE;
@@ -201,8 +220,13 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
     all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }
 
+fn capacity(report: &Report) -> f64 {
+    (1.0 - report.taken_micros as f64 / report.micros.max(1) as f64).max(LEAST_CAPACITY)
+}
+
+/// Of the time that the node could have had.
 pub(super) fn busy_share(report: &Report) -> f64 {
-    (report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0)
+    (report.busy_micros as f64 / report.micros.max(1) as f64 / capacity(report)).min(1.0)
 }
 
 pub(super) fn mean(values: impl Iterator<Item = f64>) -> f64 {

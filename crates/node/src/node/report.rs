@@ -16,6 +16,8 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
+    /// See [`Node::set_fullness`].
+    fullness: f64,
     /// When the pool round that was last seen began.
     pool_round: Moment,
     /// The longest pool round in the time of each recent report, the present one first.
@@ -87,6 +89,11 @@ impl Told {
 }
 
 impl Node {
+    /// Takes note of the share of the time in which its process has lately had no core to spare.
+    pub fn set_fullness(&mut self, share: f64) {
+        self.reporter.fullness = share;
+    }
+
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
@@ -158,6 +165,7 @@ impl Node {
         let mut report = Report {
             micros: micros as u64,
             busy_micros: busy.as_micros() as u64,
+            taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             direct: direct.collect(),
             counters: ctx.counters,
             release: Some(hotshard_wire::Release::THIS),
