@@ -188,6 +188,8 @@ pub struct Report {
     pub busy_micros: u64,
     /// Its own lookups have another thread, and are no part of that.
     pub is_detached: bool,
+    /// The part of its time in which it could not have worked, since the rest of its program had the last core.
+    pub taken_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
     /// About how many lookups it made in each shard's tables, which no steward saw. Those that ran out of time count too.

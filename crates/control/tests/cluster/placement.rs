@@ -342,6 +342,27 @@ fn unequal_nodes_settle_and_stay() {
 }
 
 #[test]
+fn nodes_whose_programs_fill_their_cores_give_shards_to_those_with_cores_to_spare() {
+    let mut cluster = read_directly(&shape(), 0.5);
+    cluster.nodes[..5].iter_mut().for_each(|node| node.taken = 0.45);
+    cluster.run(ms(2000));
+    let demand = |c: &Cluster, it: &Node| c.world.traffic.demand_on(it.id.unwrap(), c.map(), 1.0);
+    for node in &cluster.nodes {
+        assert!(demand(&cluster, node) / (1.0 - node.taken) < 0.75, "{}", demand(&cluster, node));
+    }
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
+fn hot_shards_are_exchanged_for_cold_ones_when_no_node_has_room_for_more() {
+    let mut cluster = loaded(&Shape { shards: 1000, index_budget: 100 * TABLE, ..shape() }, 5e6);
+    cluster.run(ms(3000));
+    let spell = cluster.spell(&[0, 1]);
+    assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.2, "{spell:?}");
+    assert_eq!((spell.late_moves, cluster.status().shards_pooled), (0, 0));
+}
+
+#[test]
 fn speeds_that_wander_are_not_chased() {
     for hosts in [Hosts::SHARED, Hosts::UNEVEN] {
         let mut cluster = loaded(&shape(), 5e6);
