@@ -235,7 +235,7 @@ impl Balancer {
 }
 
 /// Where a shard should go, if anywhere, and which comes back if that node has no room. A move must not just carry the
-/// problem to another node.
+/// problem to another node, even for the time that its table takes to load.
 fn target(
     board: &Board,
     from: usize,
@@ -257,13 +257,13 @@ fn target(
             false if gauge.is_weighty(piece) => Some(board.change_for(piece, from, to)?),
             false => return None,
         };
-        let left =
-            source.pressure_with(change.map_or(0.0, |it| it.load_on_arrival()) - piece.load());
-        let added = piece.load_on_arrival() - change.map_or(0.0, |it| it.load());
-        let after = taker.pressure_with(added);
+        let added = piece.load() - change.map_or(0.0, |it| it.load());
+        let (left, after) = (source.pressure_with(-added), taker.pressure_with(added));
         let (giver, taking) = (busy([before, left]), busy([taker.pressure_with(0.0), after]));
+        let loading = taker.pressure_with(added + taker.loading_load + piece.loading_load());
         // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
         let gains = after <= left.max(EVEN).max(before - margin(gauge))
+            && (loading <= after || loading * gauge.busy < FULL.max(giver[0]))
             && pays([Some(piece), change.as_ref()], giver, taking, board.nodes.len());
         gains.then(|| ((to, change), taker.pressure_with(added + DOUBT * taker.hearsay)))
     };

@@ -21,8 +21,8 @@ use crate::view::View;
 pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 /// The most bytes of tables that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
-/// A write costs this many times as much while its bucket has to be read from the pool first.
-const WHILE_LOADING: f64 = 1.5;
+/// A write costs this much more while its bucket has to be read from the pool first.
+const WHILE_LOADING: f64 = 0.6;
 
 /// A member that is not being evicted.
 #[derive(Debug, Default)]
@@ -43,6 +43,8 @@ pub(super) struct Node {
     /// In lookups a second: smoothed, and by the newest reports alone.
     pub load: f64,
     pub newest_load: f64,
+    /// What the tables that it is still reading add to that.
+    pub loading_load: f64,
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
@@ -57,6 +59,8 @@ pub(super) struct Node {
     /// The shards whose index is only in its memory.
     pub last_indexes: BTreeSet<ShardId>,
     intake: u64,
+    /// The index that this turn has it give away. That stays in its memory until the map shows the move.
+    leaving: u64,
     /// The owned shards that it could give up, the coldest first.
     coldest: OnceCell<Vec<Piece>>,
 }
@@ -115,9 +119,9 @@ pub(super) struct Piece {
 }
 
 impl Piece {
-    /// Its load for a node that has yet to read its table, if that takes over a turn.
-    pub fn load_on_arrival(&self) -> f64 {
-        self.load() * if self.owned && self.table_bytes > INTAKE { WHILE_LOADING } else { 1.0 }
+    /// What it adds to its load while its new steward reads its table, if that takes over a turn.
+    pub fn loading_load(&self) -> f64 {
+        if self.owned && self.table_bytes > INTAKE { self.load() * WHILE_LOADING } else { 0.0 }
     }
 
     pub fn load(&self) -> f64 {
@@ -190,7 +194,8 @@ impl<'a> Board<'a> {
             let (rates, noise) = (heat.quick, heat.noise);
             let piece = Piece { id, owned, bytes, table_bytes, rates, heat: heat.calm, noise };
             node.holding.add(owned, bytes);
-            node.load += if has_bequest { piece.load_on_arrival() } else { piece.load() };
+            node.load += piece.load();
+            node.loading_load += if has_bequest { piece.loading_load() } else { 0.0 };
             node.newest_load += f64::from(heat.newest.load(owned));
             let is_new = advised.is_some() || view.moves.within(id, ARRIVING, view.now);
             node.hearsay += if is_new { piece.load() } else { 0.0 };
@@ -234,7 +239,13 @@ impl<'a> Board<'a> {
         });
         let cold = *coldest.iter().find(|it| !self.advice.contains_key(&it.id))?;
         let fits = taker.room() + cold.bytes >= hot.bytes && giver.room() + hot.bytes >= cold.bytes;
-        (fits && giver.can_read(&cold) && 2.0 * cold.load() <= hot.load()).then_some(cold)
+        // Either may arrive first, so it borrows the memory that is kept for values.
+        let can_borrow = |node: &Node, piece: &Piece| {
+            let budget = self.view.map.members[&node.id].applicant.index_budget;
+            node.holding.index_bytes + node.leaving + piece.bytes <= budget
+        };
+        let can_cross = can_borrow(taker, hot) && can_borrow(giver, &cold) && giver.can_read(&cold);
+        (fits && can_cross && 2.0 * cold.load() <= hot.load()).then_some(cold)
     }
 
     pub fn poolable(&self, piece: &Piece) -> bool {
@@ -256,6 +267,7 @@ impl<'a> Board<'a> {
         let source = &mut self.nodes[from];
         source.holding.remove(piece.owned, piece.bytes);
         source.load -= piece.load();
+        source.leaving += if piece.owned { piece.bytes } else { 0 };
         let target = &mut self.nodes[to];
         target.holding.add(owned, piece.bytes);
         target.load += f64::from(piece.rates.load(owned));

@@ -355,7 +355,9 @@ fn nodes_whose_programs_fill_their_cores_give_shards_to_those_with_cores_to_spar
 
 #[test]
 fn hot_shards_are_exchanged_for_cold_ones_when_no_node_has_room_for_more() {
-    let mut cluster = loaded(&Shape { shards: 1000, index_budget: 100 * TABLE, ..shape() }, 5e6);
+    let mut cluster = loaded(&Shape { shards: 1000, index_budget: 117 * TABLE, ..shape() }, 5e6);
+    // Values then take a seventh of the memory.
+    cluster.world.traffic.cached = 0.3;
     cluster.run(ms(3000));
     let spell = cluster.spell(&[0, 1]);
     assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.2, "{spell:?}");
@@ -477,6 +479,20 @@ fn an_overloaded_node_is_relieved_however_large_its_tables_are() {
         assert!(spell.imbalance[0] * 0.55 > 0.9 && spell.imbalance[2] * 0.55 < 0.8, "{spell:?}");
         assert!(spell.moves <= 6, "{spell:?}");
     }
+}
+
+#[test]
+fn a_node_that_still_reads_large_tables_is_given_no_more_than_it_has_time_for() {
+    let moves = [false, true].map(|loads_nothing| {
+        let shape = Shape { shards: 80, buckets: 100 << 12, segments_per_server: 2000, ..shape() };
+        let mut cluster = Cluster::formed(&shape);
+        cluster.steady(5e6, 0.6);
+        cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = loads_nothing);
+        cluster.nodes[2..].iter_mut().for_each(|node| node.taken = 0.35);
+        cluster.run(ms(5000));
+        cluster.status().moves
+    });
+    assert!((1..moves[0]).contains(&moves[1]), "{moves:?}");
 }
 
 #[test]
