@@ -261,8 +261,10 @@ fn target(
         let (left, after) = (source.pressure_with(-added), taker.pressure_with(added));
         let (giver, taking) = (busy([before, left]), busy([taker.pressure_with(0.0), after]));
         let loading = taker.pressure_with(added + taker.loading_load + piece.loading_load());
-        // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
-        let gains = after <= left.max(EVEN).max(before - margin(gauge))
+        // The taker may end up the more pressed if that is a clear gain, since it can shed small shards. Two that are
+        // about as pressed gain too little by cold ones.
+        let level = if gauge.is_weighty(piece) { left.max(EVEN) } else { EVEN };
+        let gains = after <= level.max(before - margin(gauge))
             && (loading <= after || loading * gauge.busy < FULL.max(giver[0]))
             && pays([Some(piece), change.as_ref()], giver, taking, board.nodes.len());
         gains.then(|| ((to, change), taker.pressure_with(added + DOUBT * taker.hearsay)))
