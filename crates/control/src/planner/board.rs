@@ -10,7 +10,6 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::Pressure;
 use crate::reports::Reports;
 use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
@@ -23,6 +22,19 @@ pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 const INTAKE: u64 = 32 << 20;
 /// A write costs this much more while its bucket has to be read from the pool first.
 const WHILE_LOADING: f64 = 0.6;
+
+/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pressure {
+    pub base: f64,
+    pub slope: f64,
+}
+
+impl Pressure {
+    pub fn at(self, load: f64) -> f64 {
+        self.base + self.slope * load
+    }
+}
 
 /// A member that is not being evicted.
 #[derive(Debug, Default)]

@@ -209,7 +209,7 @@ fn renew_after_leap_at_a_steward() {
 
 /// The same plan, in which every node that may detach its reader does.
 fn detached(mut plan: Plan) -> Plan {
-    (plan.setup.least_changes, plan.setup.tuning.no_reader) = (0, false);
+    (plan.setup.tuning.least_changes, plan.setup.tuning.no_reader) = (Some(0), false);
     plan
 }
 
@@ -266,6 +266,7 @@ rules! {
     cut_pass_leaves_victims: CutPassLeavesVictims, crate::cleaning::paused_in_passes;
     heir_owes_victims: HeirOwesVictims, crate::cleaning::restless_shards;
     cleaned_as_of_map: CleanedAsOfMap, crate::cleaning::restless_shards;
+    base_is_live: BaseIsLive, crate::large_hashes::among_overwrites;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
     end_after_fence: EndAfterFence, crate::damaged_logs::blank_after_reading_ahead;
