@@ -104,30 +104,6 @@ impl Planner {
             self.reserves.watch(&board, &self.gauge, reports);
         }
         self.plan(&mut board);
-        if std::env::var_os("PLANLOG").is_some() {
-            let nodes = Vec::from_iter(board.nodes.iter().map(|n| {
-                format!(
-                    "{}:b{:.2}/c{:.2}/p{:.2}/l{:.0}{}",
-                    n.holding.shards(),
-                    n.busy,
-                    n.capacity,
-                    n.pressure_with(0.0),
-                    n.load / 1e3,
-                    if n.is_suspect { "S" } else { "" }
-                )
-            }));
-            tracing::info!(
-                "PLAN adv {} busy {:.2} typ {:.2} jit {:.2} wan {:.2} rt {:.2} live {} {}",
-                board.advice.len(),
-                self.gauge.busy,
-                self.gauge.typical,
-                self.gauge.jitter,
-                self.gauge.wander,
-                self.gauge.round_trip * 1e3,
-                self.gauge.is_live,
-                nodes.join(" ")
-            );
-        }
         for (id, advice) in board.advice {
             self.outstanding.insert(id, (advice, view.awake));
             by_steward
