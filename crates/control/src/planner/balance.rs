@@ -1,7 +1,7 @@
 //! Moves hot shards from pressed nodes to idle ones.
 //!
 //! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed
-//! unless the node has no time left.
+//! unless the node has no time left, or its program leaves it too little of a core.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,9 +40,9 @@ const EVIDENCE_WITHOUT_HEAT: f64 = 0.015;
 /// A node has a hot set if its shards' loads differ by this share of their mean, and by this many
 /// times the jitter more. Real nodes have 1.1 with a hot set, and mostly under 0.4 in a bulk load.
 const SKEW: f64 = 0.2;
+const SKEW_JITTERS: f64 = 2.0;
 /// Its load must also be this many times the mean.
 const MORE: f64 = 2.0 * EVEN - 1.0;
-const SKEW_JITTERS: f64 = 2.0;
 /// With fewer shards than this, each has many of the hot keys, and they differ too little to tell.
 const FEW_SHARDS: usize = 16;
 
@@ -70,7 +70,7 @@ pub(super) struct Balancer {
     /// busy, and the moves themselves change every node's load.
     par: f64,
     jitter: f64,
-    /// Whether a hot set or a swamped node started it.
+    /// Whether a hot set started it, or a node that is swamped or cramped.
     is_urgent: bool,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
@@ -181,12 +181,9 @@ impl Balancer {
         let is_proven =
             |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
         let proven = board.nodes.iter().filter(is_proven);
-        if let Some(is_urgent) = proven
-            .map(|node| {
-                is_hot(node, gauge) || is_swamped(node, gauge) || is_cramped(node, board, gauge)
-            })
-            .max()
-        {
+        let is_urgent =
+            |node| is_hot(node, gauge) || is_swamped(node, gauge) || is_cramped(node, board, gauge);
+        if let Some(is_urgent) = proven.map(is_urgent).max() {
             self.is_urgent = is_urgent;
             self.evidence.clear();
             if self.turns_left == 0 {
