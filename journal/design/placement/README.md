@@ -18,4 +18,5 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [thresholds](thresholds.md) | 2027-01-08 | The exact rules for evictions, the group, lateness, the planner and the lead in 0.4.0. |
 | [one-judge](one-judge.md) | 2027-01-10 | Why a slow part is borne until its harm has cost as much as doing without it. |
 | [noisy-hosts](noisy-hosts.md) | 2027-01-10 | How the judge and the balancer learn what delays are usual, so that noise moves no shard. |
+| [unequal-nodes](unequal-nodes.md) | 2027-01-10 | What limits static placement, what the best placement would pass, and how the planner sees a full core. |
 | [moves-that-pay](moves-that-pay.md) | 2027-01-10 | How a move's gain is reckoned in queueing, how long it holds writes, and what it gains over static placement. |

@@ -42,3 +42,16 @@ Counting a move's frozen writes against its gain was the other way to calm the b
 ## What it costs
 
 In a quiet cluster nothing waits longer than before, and the simulator's scripts for slow parts pass unchanged. Among noisy hosts a steady delay of under three times what the others often take is borne for good.
+
+## Runs
+
+These had debug builds on four or eight cores of a machine with a load of over 100. The rules have not yet run on separate machines.
+
+| Case | Three runs |
+|---|---|
+| Late servers in turn | No server set aside, no move, and under 0.05% of the puts failed. 0.2, 3.1 and 0.5% of the auctions did, where the aim is under 1%. The cores were at most 16% idle. |
+| Crowded hosts | One run had no move and no server set aside, but 502 updates failed. Two were void, with the cores under 10% idle. The old rules had not moved anything either in one run that day. |
+| One narrow link | 128 moves each, which is that node's share. Nobody else was evicted, and 542,000 to 550,000 puts a second were stored. |
+| The throttled node | It was emptied and warned of, and under 0.05% of the writes took over 50 ms. |
+
+The simulator ran 60 seeds each of `--links cloud`, `full` and `narrow`, with no eviction, stale table or bounce. In narrow seeds 5 and 40 writes ended as `UNKNOWN`, which seed 5 also did under the old rules.
