@@ -142,6 +142,7 @@ impl State {
     ) -> Option<Self> {
         let mut formed = self.clone();
         formed.change(Change::Settings(Settings { first_buckets: buckets, ..self.map.settings }));
+        let before_rows = formed.effects.changes.len();
         let mut dealer = Dealer::new(self, hints);
         let mut homes = BTreeMap::<_, Homing>::new();
         let choices = LEAST_CHOICES.max(CHOICES_FOR_SERVER * self.map.servers.len());
@@ -164,7 +165,7 @@ impl State {
             formed.put_shard(id, row);
         }
         // Each row is told only once, as it ends up. The small tables come last, so that they leave no gaps.
-        formed.effects.changes.truncate(self.effects.changes.len());
+        formed.effects.changes.truncate(before_rows);
         let quick = QUICK_BYTES * dealer.takers.len() as u64 / BUCKET_BYTES;
         let small = Cursor::before(buckets, (quick / formed.map.shards.len() as u64) as u32);
         for id in (0..self.map.settings.shards).map(ShardId) {

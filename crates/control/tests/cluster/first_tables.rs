@@ -39,3 +39,11 @@ fn a_cluster_forms_although_its_servers_have_no_room_for_all_the_small_tables() 
     let has_draft = Vec::from_iter(cluster.map().shards.iter().map(|row| row.draft.is_some()));
     assert!(has_draft.contains(&true) && has_draft.contains(&false));
 }
+
+#[test]
+fn a_node_that_follows_the_forming_by_deltas_has_the_leaders_map() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(1000));
+    assert_ne!(cluster.map().settings.first_buckets, Shape::default().buckets);
+    assert!(cluster.nodes.iter().all(|node| node.map.settings == cluster.map().settings));
+}
