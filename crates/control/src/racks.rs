@@ -81,10 +81,15 @@ fn for_cleaning(rack: Rack, status: &Status, view: View, leader: &Leader) -> Opt
     let lost = Vec::from_iter(servers.filter(|id| view.map.rack_of(*id) == Some(rack)));
     let nodes = status.node_list.iter().filter(|node| node.alive && node.index_budget > 0);
     let left = nodes.filter(|node| node.rack != Some(rack)).count() as u64;
-    let more = leader.cleaner.stewards_needed_without(&lost, view).saturating_sub(left);
-    (more > 0).then(|| {
-        format!("cleaning would not keep up with the present puts; add memory servers, or {more} nodes that take shards, elsewhere")
-    })
+    let [stewards, servers] = leader.cleaner.threads_needed_without(&lost, left, view);
+    let lack = match (servers > (view.map.servers.len() - lost.len()) as u64, stewards > left) {
+        (true, _) => "memory servers".to_owned(),
+        (_, true) => format!("memory servers, or {} nodes that take shards,", stewards - left),
+        _ => return None,
+    };
+    Some(format!(
+        "cleaning would not keep up with the present puts and the repair; add {lack} elsewhere"
+    ))
 }
 
 fn for_coordinators(rack: Rack, view: View) -> Option<String> {

@@ -17,6 +17,8 @@ const IDLE: f64 = 1e9;
 /// The thread's load is that of about this long. Requests come in bursts of a few milliseconds, and by a longer
 /// mean each burst would carry its share of background work, and the gaps would go unused.
 const LATELY: Duration = Duration::from_millis(1);
+/// The weight of the last reading of a load.
+const LATEST: f64 = 0.25;
 /// All work counts against both rates, of which one may be far lower. That is owed for no longer than a burst of requests takes.
 const LONGEST_DEBT: Duration = Duration::from_millis(4);
 /// The most lost time that one pool round makes up for.
@@ -42,6 +44,8 @@ pub struct Budget {
     spare: Pace,
     /// The share of the time in which the thread has lately been busy, and its busy microseconds in all.
     busy: (f64, u64),
+    /// The [load](hotshard_wire::region::LOAD) on this node or a memory server, which counts waits for a core too.
+    load: f64,
     /// When the last pool round began, and how long the one before took.
     round: (Moment, Duration),
     /// The time that this one makes up for.
@@ -61,6 +65,10 @@ impl Budget {
         self.since = last_round.min(Moment(now.0 - lost));
         let busy = LATELY.mul_f64(self.busy.0) + Duration::from_micros(busy_micros - self.busy.1);
         self.busy = (busy.div_duration_f64(LATELY + self.round.1), busy_micros);
+    }
+
+    pub fn note_load(&mut self, load: f64) {
+        self.load += (load - self.load) * LATEST;
     }
 
     pub fn since(&self) -> Moment {
@@ -85,7 +93,7 @@ impl Budget {
             share.pace.spend(self.since, bytes, share.assured);
         }
         // Latency rises ever faster with a thread's load, so the rate falls faster than in proportion.
-        let spare = IDLE * (1.0 - self.busy.0 / BUSY).max(0.0).powi(2);
+        let spare = IDLE * (1.0 - self.busy.0.max(self.load) / BUSY).max(0.0).powi(2);
         if self.spare.free_at() <= now + LONGEST_DEBT {
             self.spare.spend(self.since, bytes, GENTLE.max(spare as u64));
         }

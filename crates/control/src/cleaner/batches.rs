@@ -9,9 +9,11 @@ use hotshard_format::ids::SegmentId;
 use hotshard_map::{Cleaning, Counters, LEAST_SPARES};
 use tracing::debug;
 
+use super::crowding::live;
+use super::loss::share_at_risk;
 use super::marks::{Marks, Outlook};
 use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
-use super::{Cleaner, Clearer, DENSE, STALE, loss};
+use super::{Cleaner, Clearer, DENSE, STALE};
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::servers::ServerWatch;
@@ -35,7 +37,7 @@ const SEARCH_GAP: Duration = Duration::from_micros(3);
 const SURVEY_PARTS: u64 = 64;
 /// What each steward moves in a second for repair, however busy it is: 60,000 usual records, which is a tenth of
 /// a core. Those with time to spare get their next batch sooner.
-const REPAIR_BYTES: f64 = 24e6;
+pub(super) const REPAIR_BYTES: f64 = 24e6;
 
 /// How things stood when the last batch was planned.
 #[derive(Debug, Default)]
@@ -158,6 +160,13 @@ impl Cleaner {
         let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
         let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);
         marks.repair_budget = moved_for_puts + share;
+        if informed && lacks_room {
+            // Beside a twin, emptying it gains as much as emptying any other segment that is as dense.
+            let is_cheap = |it: &&Candidate| {
+                it.live <= self.meter.density && needs_repair(it.homes, view, servers)
+            };
+            selection.pick_for_repair(all.iter().filter(is_cheap), marks);
+        }
         if informed && repair {
             // While there is room to move them to, victims that must go get half of repair's share.
             let halves = must_empty && marks.free > marks.floor;
@@ -235,9 +244,12 @@ impl Cleaner {
     /// The levels, with the queue taken as done.
     fn marks(&self, supply: Supply, repair: bool, view: View, servers: &ServerWatch) -> Marks {
         let left = Supply { soon_free: supply.soon_free.saturating_sub(unopened(view)), ..supply };
-        let (spare, at_risk) = (self.spare(supply, view), loss::share_at_risk(view));
+        let open = LEAST_SPARES as u64 * view.state.crew.stewards;
+        let room =
+            supply.capacity.saturating_sub(supply.reserve + open + view.state.retained_room());
+        let (garbage, at_risk) = (room as f64 - live(view), (!repair).then(|| share_at_risk(view)));
         let queued = self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE));
-        let mut marks = Marks::new(left, &self.demand, Outlook { spare, at_risk, repair, queued });
+        let mut marks = Marks::new(left, &self.demand, Outlook { garbage, at_risk, queued });
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         marks.free += self.supervisor.backlog.frees - self.supervisor.backlog.unmoved;
         marks

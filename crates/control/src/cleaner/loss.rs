@@ -7,7 +7,9 @@ use hotshard_format::ids::ServerId;
 use tracing::warn;
 
 use super::Cleaner;
+use super::batches::REPAIR_BYTES;
 use super::crowding::live;
+use super::marks::FREE_SHARE;
 use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
 use crate::pool::usable;
@@ -15,9 +17,11 @@ use crate::stock::{DENSE, limit_without};
 use crate::view::View;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
-/// The seconds of a steward's thread that a put and a relocation take, as measured with records of 400 bytes.
-const COSTS: (f64, f64) = (2.0e-6, 1.3e-6);
-/// The share of that thread which they may have. Lookups and repair need the rest.
+/// The seconds that a put and a relocation take of a steward's thread, and of both memory servers together, as measured
+/// with records of so many bytes.
+const COSTS: [(f64, f64); 2] = [(2.0e-6, 1.3e-6), (0.56e-6, 0.56e-6)];
+const RECORD_BYTES: f64 = 400.0;
+/// The share of each thread which they may have. Lookups and copying need the rest.
 const BUSIEST: f64 = 0.6;
 
 /// The records that are moved for each put, if puts are spread evenly and sealed segments are this `full` on average.
@@ -77,12 +81,15 @@ impl Cleaner {
         self.room_without(view.state.pool.largest(view.map)?, view)
     }
 
-    /// How many stewards the present puts and their cleaning would need without these servers. The pool is then
-    /// fuller, so each put costs more.
-    pub fn stewards_needed_without(&self, lost: &[ServerId], view: View) -> u64 {
+    /// How many stewards and memory servers the present puts, their cleaning and the repair would need without these
+    /// servers, if so many stewards were `left`. The pool is then fuller, so each put costs more.
+    pub fn threads_needed_without(&self, lost: &[ServerId], left: u64, view: View) -> [u64; 2] {
         let room = view.state.pool.room_without(lost, view.map, view.state.crew).max(1) as f64;
-        let moves = moves_for_put((live(view) / room).clamp(f64::EPSILON, DENSE));
-        (self.demand.records * (COSTS.0 + moves * COSTS.1) / BUSIEST).ceil() as u64
+        let sealed = room - (room - live(view)) * FREE_SHARE;
+        let for_put = moves_for_put((live(view) / sealed).clamp(f64::EPSILON, DENSE));
+        let for_repair = left.min(view.state.crew.stewards) as f64 * REPAIR_BYTES / RECORD_BYTES;
+        let (puts, moves) = (self.demand.records, self.demand.records * for_put + for_repair);
+        COSTS.map(|(put, relocation)| ((puts * put + moves * relocation) / BUSIEST).ceil() as u64)
     }
 
     /// Whether only a survey can say if the pool could do without its largest server.

@@ -11,12 +11,9 @@ use crate::view::View;
 /// The headroom is to last clients this long, which is about what a failover takes to free anything again.
 const LEAD_SECONDS: f64 = 1.0;
 /// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
-const LEAD_SHARES: (f64, f64) = (1.0 / 100.0, 1.0 / 8.0);
-/// The least share while room is needed for repair, which keeps [a part](REPAIR_SHARE) of the pool free.
-const REPAIR_LEAD_SHARE: f64 = 1.0 / 20.0;
-/// The most of the spare room that is kept free for a failover, and for the repair after it. What is kept free makes
-/// victims denser, and a repair can also make its room as it goes.
-const CUSHION_SHARES: (f64, f64) = (1.0 / 2.0, 1.0 / 3.0);
+const LEAD_SHARES: [f64; 2] = [1.0 / 100.0, 1.0 / 8.0];
+/// The most of the garbage that is kept free. That makes victims denser, and costs about half as many relocations again.
+pub(super) const FREE_SHARE: f64 = 0.3;
 /// From when it is queued, a victim takes about so many passes to be free.
 const QUEUED_PASSES: f64 = 2.0;
 /// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
@@ -92,13 +89,12 @@ pub(super) struct Marks {
 }
 
 /// What the marks depend on beside the supply and the demand.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outlook {
-    /// The segments above the reserve that the live data does not need.
-    pub spare: u64,
-    /// The share of the pool that one failure may take.
-    pub at_risk: f64,
-    pub repair: bool,
+    /// The segments above the reserve that are dead or free.
+    pub garbage: f64,
+    /// The share of the pool that one failure may take, unless a repair is using the room for that.
+    pub at_risk: Option<f64>,
     /// The room that the queue takes at any time.
     pub queued: f64,
 }
@@ -107,33 +103,29 @@ impl Marks {
     pub fn new(
         supply: Supply,
         demand: &Demand,
-        Outlook { spare, at_risk, repair, queued }: Outlook,
+        Outlook { garbage, at_risk, queued }: Outlook,
     ) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
-        let least = capacity * if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
-        let most = capacity * LEAD_SHARES.1;
+        let [least, most] = LEAD_SHARES.map(|share| share * capacity);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
-        let ahead = lead + queued.min(lead);
         // A failure takes its share of the reserve, and stewards replace their open segments. That is much of a small pool.
-        let for_failover =
-            (reserve + demand.rate * LEAD_SECONDS).min(most).min(spare as f64 * CUSHION_SHARES.0);
-        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than
-        // before. Repair uses that up.
-        let for_repair = (capacity * at_risk).min(spare as f64 * CUSHION_SHARES.1);
-        let cushion = if repair { 0.0 } else { for_failover.max(for_repair) };
+        let for_failover = (reserve + demand.rate * LEAD_SECONDS).min(most);
+        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
+        let cushion = at_risk.map_or(0.0, |share| for_failover.max(capacity * share));
+        let (queued, floor) = (queued.min(lead), lead.min(capacity / REPAIR_SHARE as f64).max(1.0));
+        let head_start = cushion.max(lead + queued).min(garbage * FREE_SHARE);
+        let head_start = head_start.max(queued + floor.max(lead / 2.0));
         // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
         let [budget, repair_budget] =
             [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
-        let for_puts = (demand.rate * LEAD_SECONDS).max(reserve);
-        let floor = reserve + for_puts.min(capacity / REPAIR_SHARE as f64).max(1.0);
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
-        let low = reserve + ahead.max(cushion);
+        let (floor, low) = (reserve + floor, reserve + head_start);
         Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
 }

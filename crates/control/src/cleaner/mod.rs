@@ -139,9 +139,7 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
         let (supply, globals) = (view.state.supply(), view.map.globals);
-        let outlook =
-            Outlook { spare: self.spare(supply, view), at_risk: 0.0, repair: true, queued: 0.0 };
-        let marks = Marks::new(supply, &self.demand, outlook);
+        let marks = Marks::new(supply, &self.demand, Outlook::default());
         let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
         let owed = self.owed();
         // Without garbage to make up for it, what twins take would stop puts for good.

@@ -78,8 +78,7 @@ fn regions(map: &Map, servers: impl Iterator<Item = ServerId>) -> Vec<(Domain, u
 fn reserves(capacity: u64, members: u64) -> (u64, u64) {
     // Every member may need a segment for deletes, and losing a server takes up to a third of what is free.
     // Cleaning may make every member open a segment before it frees any.
-    // And batches that fit in a small reserve are too short to gain on the writes.
-    let deep = (4 + members).max(24).min(capacity / 12).max(2);
+    let deep = (4 + members).min(capacity / 12).max(2);
     let working = (8 + members + capacity / 100).min(capacity / 5).max(2);
     (deep, deep + working)
 }

@@ -36,16 +36,18 @@ impl Backlog {
         }
     }
 
-    /// A segment with one replica left goes before those that only have to move.
+    /// A segment with one replica left goes before those that only have to move. Then the densest go first, since
+    /// the others may be cleaned before their turn comes.
     fn search(&mut self, view: View) {
         let retained = view.map.feed.retained.iter().map(|(id, row)| (*id, row));
         let all =
             retained.chain(view.map.all_segments()).map(|(id, row)| (id, Homes::of(&row.replicas)));
-        let (safe, exposed): (Vec<_>, Vec<_>) =
-            all.filter(|(_, homes)| self.sought.contains(homes)).partition(|(_, homes)| {
-                homes.servers().filter(|id| view.map.servers[id].up).count() == 2
-            });
-        self.segments = safe.into_iter().chain(exposed).map(|(id, _)| id).collect();
+        let ranked = all.filter(|(_, homes)| self.sought.contains(homes)).map(|(id, homes)| {
+            let is_exposed = homes.servers().filter(|id| view.map.servers[id].up).count() < 2;
+            let live = view.stock.found().and_then(|found| found.live(id, &view.state));
+            (is_exposed, live.unwrap_or(u32::MAX), id)
+        });
+        self.segments = BTreeSet::from_iter(ranked).into_iter().map(|(.., id)| id).collect();
     }
 
     pub fn is_empty(&self) -> bool {

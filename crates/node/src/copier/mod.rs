@@ -3,10 +3,10 @@
 //! A checksum is bound to a segment and an offset, and not to a server. So the same bytes are good in
 //! the twin, and no slot changes.
 
-mod ceiling;
+mod flow;
 mod transfer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
@@ -15,13 +15,8 @@ use hotshard_map::{FeedProposal, Proposal};
 use crate::background::{Class, GENTLE};
 use crate::context::Context;
 use crate::pace::Every;
-use ceiling::Ceiling;
+use flow::Flow;
 use transfer::{Outcome, Transfer};
-
-/// The longest read or write. A lookup on the same link waits for at most one of them from each twin.
-const PIECE: u32 = 64 << 10;
-/// Each twin that is under way adds a few pieces to the longest turn.
-const AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub struct Copier {
@@ -29,7 +24,7 @@ pub struct Copier {
     followed: MapVersion,
     /// By the version that began each twin. The oldest goes first, so that they end one by one.
     transfers: BTreeMap<(MapVersion, SegmentId), Transfer>,
-    ceiling: Ceiling,
+    flow: Flow,
     /// How many of them had ended at the last poll.
     ended: usize,
     proposing: Every,
@@ -47,18 +42,20 @@ impl Copier {
         ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
         ctx.background.assure(Class::Repair, GENTLE, true);
         let (mut twins, mut failed) = (Vec::new(), Vec::new());
+        self.flow.in_flight = self.transfers.values().map(Transfer::in_flight).sum();
         let mut under_way = 0;
         for (&(begun, segment), transfer) in &mut self.transfers {
-            match transfer.poll(ctx, &mut self.ceiling) {
+            transfer.take_answers(ctx, &mut self.flow);
+            if under_way >= self.flow.twins_at_once() {
+                continue;
+            }
+            match transfer.poll(ctx, &mut self.flow) {
                 Some(Outcome::Written) => twins.push((segment, begun)),
                 Some(Outcome::Flawed) => failed.push(Proposal::Flawed { segment, begun }),
                 Some(Outcome::Outgrown(end)) => {
                     failed.push(Proposal::Feed(FeedProposal::Outgrown { segment, begun, end }));
                 }
                 None => under_way += 1,
-            }
-            if under_way == AT_ONCE {
-                break;
             }
         }
         let ended = twins.len() + failed.len();
@@ -72,8 +69,6 @@ impl Copier {
     }
 
     fn follow(&mut self, ctx: &Context) {
-        self.ceiling.copiers =
-            BTreeSet::from_iter(ctx.map.twins.values().map(|it| it.copier)).len();
         self.transfers.retain(|(begun, id), _| {
             ctx.map.twins.get(id).is_some_and(|twin| twin.begun == *begun)
                 || !upheld(Rule::TwinInMap)

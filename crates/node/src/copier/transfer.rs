@@ -9,18 +9,15 @@ use hotshard_format::checksum::Address;
 use hotshard_format::footer::Footer;
 use hotshard_format::ids::SegmentId;
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::Moment;
 use hotshard_map::{Extent, Server};
 use hotshard_wire::verb::Verb;
 
-use super::PIECE;
-use super::ceiling::Ceiling;
+use super::flow::{Flow, PIECES};
 use crate::context::Context;
 use crate::context::purpose::Purpose;
 use crate::context::tokens::Reply;
 use crate::log_reader::{Found, LogReader};
-
-/// The most writes that may be unanswered.
-const IN_FLIGHT: usize = 2;
 
 pub enum Outcome {
     Written,
@@ -49,7 +46,8 @@ pub struct Transfer {
     /// The checked bytes that are yet to be sent, and where they belong.
     unsent: Vec<u8>,
     next: Address,
-    writes: VecDeque<Reply>,
+    /// Each with its length, and when it was sent.
+    writes: VecDeque<(Reply, usize, Moment)>,
 }
 
 impl Transfer {
@@ -59,20 +57,30 @@ impl Transfer {
         let next = Address { segment, born, offset: 0 };
         let stays = |id| ctx.map.servers.get(&id).is_some_and(Server::is_usable);
         let reader = LogReader::new(&ctx.map, next, |id| (!stays(id), ctx.pool.rank(id)));
-        let (reader, (unsent, writes)) = (reader.in_pieces_of(PIECE), Default::default());
+        let (unsent, writes) = Default::default();
         let stub_room = ctx.map.feed.stubs.length(target).map(|_| ctx.map.batch_room(target));
         Self { target, stub_room, stage: Stage::Reading, reader, unsent, next, writes }
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, ceiling: &mut Ceiling) -> Option<Outcome> {
-        while let Some(reply) = self.writes.pop_front_if(|reply| reply.get().is_some()) {
-            if reply.get().is_some_and(<[u8]>::is_empty) && upheld(Rule::TwinIsWritten) {
+    pub fn in_flight(&self) -> usize {
+        self.writes.iter().map(|(_, length, _)| length).sum()
+    }
+
+    pub fn take_answers(&mut self, ctx: &Context, flow: &mut Flow) {
+        while let Some((reply, length, sent)) = self.writes.pop_front_if(|it| it.0.get().is_some())
+        {
+            if !reply.get().is_some_and(<[u8]>::is_empty) {
+                flow.answered(ctx, length, sent);
+            } else if upheld(Rule::TwinIsWritten) {
                 *self = Self::new(ctx, self.next.segment, self.target);
             }
         }
-        self.read(ctx);
-        while self.write(ctx, ceiling).is_some() {
-            self.read(ctx);
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context, flow: &mut Flow) -> Option<Outcome> {
+        self.read(ctx, flow.piece());
+        while self.write(ctx, flow).is_some() {
+            self.read(ctx, flow.piece());
         }
         match self.stage {
             Stage::Sent if self.writes.is_empty() => Some(Outcome::Written),
@@ -83,8 +91,10 @@ impl Transfer {
     }
 
     /// Reads on until it has a piece, so that the writes set the pace.
-    fn read(&mut self, ctx: &mut Context) {
-        while self.stage == Stage::Reading && self.unsent.len() < PIECE as usize {
+    fn read(&mut self, ctx: &mut Context, piece: usize) {
+        let room = self.reader.servers().next().map_or(0, |source| ctx.pool.room(source));
+        self.reader.longest_read = room.clamp(PIECES.0, piece) as u32;
+        while self.stage == Stage::Reading && self.unsent.len() < piece {
             match self.reader.next(ctx) {
                 // The map drops the twin of a segment that is lost or freed.
                 None | Some(Found::Lost | Found::Freed) => return,
@@ -114,14 +124,14 @@ impl Transfer {
     }
 
     /// Sends the next piece if it may, and with the last one the footer.
-    fn write(&mut self, ctx: &mut Context, ceiling: &mut Ceiling) -> Option<()> {
-        let length = self.unsent.len().min(PIECE as usize);
+    fn write(&mut self, ctx: &mut Context, flow: &mut Flow) -> Option<()> {
+        let length = self.unsent.len().min(flow.piece());
         let is_last = match self.stage {
-            Stage::Reading if length == PIECE as usize => false,
+            Stage::Reading if length == flow.piece() => false,
             Stage::Read => length == self.unsent.len(),
             _ => return None,
         };
-        (self.writes.len() < IN_FLIGHT && ceiling.is_due(ctx)).then_some(())?;
+        flow.is_due(ctx).then_some(())?;
         let (end, foot) = (
             self.next.plus(length as u32),
             Footer::address(self.next, ctx.map.settings.segment_bytes),
@@ -135,14 +145,13 @@ impl Transfer {
             [ctx.pool.fence_read(), piece, write(self.stub_room.unwrap_or(foot.offset), &footer)];
         let (verbs, reply) = (&verbs[..2 + usize::from(is_last)], Reply::default());
         ctx.pool.send(server, verbs, Purpose::Log(reply.clone())).then_some(())?;
-        self.writes.push_back(reply);
+        self.writes.push_back((reply, length, ctx.now));
         self.unsent.drain(..length);
         self.next = end;
         if is_last {
             self.stage = Stage::Sent;
         }
-        ctx.counters.repaired_bytes += length as u64;
-        ceiling.spend(ctx, length as u64, self.reader.servers().take(1).chain([server]));
+        flow.sent(ctx, length);
         Some(())
     }
 }

@@ -116,7 +116,7 @@ pub struct LogReader {
     leap: Leap,
     /// It also reads the replicas that the map comes to have.
     takes_new: bool,
-    longest_read: u32,
+    pub longest_read: u32,
     /// It reads to the footer's end at once.
     is_hurried: bool,
     /// The one to read first comes first.
@@ -199,10 +199,6 @@ impl LogReader {
         }
         early.replicas.iter_mut().for_each(Replica::forget_footer);
         Self { replicas: early.replicas, ..self }
-    }
-
-    pub fn in_pieces_of(self, longest_read: u32) -> Self {
-        Self { longest_read, ..self }
     }
 
     /// Whether a footer says that no batch is left.

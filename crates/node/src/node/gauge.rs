@@ -33,7 +33,8 @@ impl Gauge {
     }
 
     pub fn heard(&self, ctx: &mut Context, word: &[u8]) {
-        let load = word_at(word).max(self.own);
-        ctx.scheduler.period.note_load(load as f32 / region::FULL_LOAD as f32);
+        let load = word_at(word).max(self.own) as f32 / region::FULL_LOAD as f32;
+        ctx.scheduler.period.note_load(load);
+        ctx.background.note_load(load.into());
     }
 }

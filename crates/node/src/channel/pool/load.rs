@@ -55,11 +55,6 @@ impl<T: Token> Pool<T> {
         self.queueing() >= SATURATED
     }
 
-    /// The [queueing](Self::queueing) at one server.
-    pub fn queueing_at(&self, id: ServerId) -> Duration {
-        self.position(id).map_or(Duration::ZERO, |at| self.servers[at].queueing())
-    }
-
     /// Among the servers that are not late and have not stopped: the round trip of the farthest with no queue,
     /// and the age of the oldest frame that has no answer.
     pub fn waits(&self, now: Moment) -> (Duration, Duration) {

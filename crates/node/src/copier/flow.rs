@@ -1,0 +1,52 @@
+//! The bytes that a node's twins have on their way, under the links' [congestion control](crate::channel::window).
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+
+use crate::background::Class;
+use crate::channel::window::{Aim, Control, Sample};
+use crate::context::Context;
+
+/// The bounds on a read or a write. A lookup on the same link waits for at most one of them from each twin.
+pub const PIECES: (usize, usize) = (16 << 10, 64 << 10);
+/// The queue that copying may make. It is under that of the logs, so their appends win a link that is full.
+const TARGET: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Flow {
+    window: Control,
+    pub in_flight: usize,
+}
+
+impl Flow {
+    pub fn piece(&self) -> usize {
+        self.window.size().clamp(PIECES.0, PIECES.1)
+    }
+
+    /// Each twin that is under way reads one piece at a time.
+    pub fn twins_at_once(&self) -> usize {
+        1 + self.window.size() / PIECES.1
+    }
+
+    /// Whether the window and the node's budget have room for another piece.
+    pub fn is_due(&self, ctx: &mut Context) -> bool {
+        let due = ctx.background.free_at(Class::Repair);
+        ctx.wake_at(if due > ctx.now { due } else { Moment::NEVER });
+        due <= ctx.now && self.in_flight <= self.window.size()
+    }
+
+    pub fn sent(&mut self, ctx: &mut Context, bytes: usize) {
+        self.in_flight += bytes;
+        ctx.counters.repaired_bytes += bytes as u64;
+        ctx.background.spend(Class::Repair, bytes as u64, ctx.now);
+    }
+
+    pub fn answered(&mut self, ctx: &Context, completed: usize, began: Moment) {
+        let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
+        let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
+        let target = TARGET + ctx.gathering + 2 * ctx.lag;
+        self.window.follow(sample, Aim { target, burst: PIECES.1, share: 0 }, ctx.now);
+        self.in_flight -= completed;
+    }
+}
