@@ -160,7 +160,7 @@ impl Cleaner {
         let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
         let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);
         marks.repair_budget = moved_for_puts + share;
-        if informed && lacks_room {
+        if informed && lacks_room && super::marks::x("X_CHEAP", 1.0) > 0.0 {
             // Beside a twin, emptying it gains as much as emptying any other segment that is as dense.
             let is_cheap = |it: &&Candidate| {
                 it.live <= self.meter.density && needs_repair(it.homes, view, servers)
@@ -193,6 +193,10 @@ impl Cleaner {
         }
 
         let (count, gain) = (selection.len(), selection.gain);
+        if super::marks::x("X_TRACE", 0.0) > 0.0 {
+            let open = view.map.all_segments().filter(|it| it.1.state.writer().is_some()).count();
+            eprintln!("{:?} n {count} d {:.2} L {:.0} cap {} res {} free {} soon {} open {open} queue {} unmoved {:.0} asdone {:.0} floor {:.0} low {:.0} budget {:.0} rate {:.0} twins {} {:?}", view.awake, selection.live / count as f64, live(view), supply.capacity, supply.reserve, supply.free, supply.soon_free, view.state.victims.len(), backlog.unmoved, marks.free, marks.floor, marks.low, marks.budget, self.demand.rate, view.map.twins.len(), view.map.globals.space);
+        }
         debug!(
             count,
             gain,
@@ -247,11 +251,13 @@ impl Cleaner {
         let open = LEAST_SPARES as u64 * view.state.crew.stewards;
         let room =
             supply.capacity.saturating_sub(supply.reserve + open + view.state.retained_room());
-        let (garbage, at_risk) = (room as f64 - live(view), (!repair).then(|| share_at_risk(view)));
+        let (live, at_risk) = (live(view), (!repair).then(|| share_at_risk(view)));
+        let backlog = &self.supervisor.backlog;
+        let (garbage, moved) = (room as f64 - live, (backlog.live() - backlog.unmoved).max(0.0));
         let queued = self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE));
-        let mut marks = Marks::new(left, &self.demand, Outlook { garbage, at_risk, queued });
+        let mut marks = Marks::new(left, &self.demand, Outlook { live, garbage, at_risk, queued, moved });
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
-        marks.free += self.supervisor.backlog.frees - self.supervisor.backlog.unmoved;
+        marks.free += backlog.frees - backlog.unmoved;
         marks
     }
 

@@ -16,6 +16,8 @@ const LEAD_SHARES: [f64; 2] = [1.0 / 100.0, 1.0 / 8.0];
 pub(super) const FREE_SHARE: f64 = 0.3;
 /// From when it is queued, a victim takes about so many passes to be free.
 const QUEUED_PASSES: f64 = 2.0;
+/// What is remembered of the queue's length from one sample to the next. Half is gone in about 2 s.
+const QUEUE_MEMORY: f64 = 0.92;
 /// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
 /// ahead of one that has stopped.
 const MOVED_SHARE: f64 = 0.5;
@@ -36,15 +38,18 @@ pub(super) struct Demand {
     pub rate: f64,
     /// The records that those are.
     pub records: f64,
+    /// The most victims that have lately been in the queue.
+    longest_queue: f64,
 }
 
 impl Demand {
     pub fn new(view: View) -> Self {
-        Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0 }
+        Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0, longest_queue: 0.0 }
     }
 
     pub fn sample(&mut self, view: View, totals: &Counters) {
         let (at, before) = self.sampled;
+        self.longest_queue = self.longest_queue.max(view.state.victims.len() as f64);
         if view.awake - at >= SAMPLE {
             let stored = [totals.stored_bytes, totals.records.saturating_sub(totals.relocations)];
             self.sampled = (view.awake, stored);
@@ -56,12 +61,14 @@ impl Demand {
             self.rate =
                 follow(self.rate, bytes / f64::from(view.map.settings.segment_bytes.max(1)));
             self.records = follow(self.records, records);
+            self.longest_queue *= QUEUE_MEMORY;
         }
     }
 
-    /// The room that is filled while a victim of this density waits in the queue.
+    /// The room that is filled while a victim of this density waits in the queue. A slow steward makes that longer.
     pub fn queued(&self, cleaning: Cleaning, density: f64) -> f64 {
-        self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES
+        let usual = self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES;
+        usual.min(self.rate * LEAD_SECONDS).max(self.longest_queue * x("X_LONG", 1.0))
     }
 
     /// For how many milliseconds the headroom lasts, if this share of each victim has to be moved.
@@ -91,19 +98,22 @@ pub(super) struct Marks {
 /// What the marks depend on beside the supply and the demand.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outlook {
-    /// The segments above the reserve that are dead or free.
+    /// The segments above the reserve that are live, and that are dead or free.
+    pub live: f64,
     pub garbage: f64,
     /// The share of the pool that one failure may take, unless a repair is using the room for that.
     pub at_risk: Option<f64>,
     /// The room that the queue takes at any time.
     pub queued: f64,
+    /// The room that its relocations have taken so far.
+    pub moved: f64,
 }
 
 impl Marks {
     pub fn new(
         supply: Supply,
         demand: &Demand,
-        Outlook { garbage, at_risk, queued }: Outlook,
+        Outlook { live, garbage, at_risk, queued, moved }: Outlook,
     ) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
@@ -114,18 +124,24 @@ impl Marks {
         let for_failover = (reserve + demand.rate * LEAD_SECONDS).min(most);
         // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
         let cushion = at_risk.map_or(0.0, |share| for_failover.max(capacity * share));
-        let (queued, floor) = (queued.min(lead), lead.min(capacity / REPAIR_SHARE as f64).max(1.0));
-        let head_start = cushion.max(lead + queued).min(garbage * FREE_SHARE);
-        let head_start = head_start.max(queued + floor.max(lead / 2.0));
+        let floor = lead.max(reserve / x("X_FLOOR", 3.0)).min(capacity / REPAIR_SHARE as f64).max(1.0);
+        // While segments are under half live, cleaning costs next to nothing.
+        let affordable = (garbage * x("X_SHARE", FREE_SHARE)).max(garbage - live);
+        let head_start = cushion.max(lead + queued.min(most)).min(affordable);
+        let head_start = head_start.max(queued.min(lead) + (floor + 1.0).max(lead / 2.0));
         // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
         let [budget, repair_budget] =
-            [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
+            [MOVED_SHARE, REPAIRED_SHARE].map(|share| ((headroom + moved * x("X_MOVED", 1.0)).min(most) * share).max(room));
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
         let (floor, low) = (reserve + floor, reserve + head_start);
         Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
+}
+
+pub(crate) fn x(name: &str, usual: f64) -> f64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }

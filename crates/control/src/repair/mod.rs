@@ -13,7 +13,7 @@ use hotshard_map::{Map, Segment, Space};
 
 use crate::command::Step;
 use crate::leader::servers::ServerWatch;
-use crate::pool::{Supply, usable};
+use crate::pool::usable;
 use crate::reports::Reports;
 use crate::state::{Homes, Kind, retained};
 use crate::view::View;
@@ -22,11 +22,6 @@ use copiers::Copiers;
 
 /// A server that is merely down may come back with its replicas, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
-
-/// If twins took all room as soon as it is free, copying would come in bursts, and cleaning would
-/// have to hurry. So one is under way for this many blocks that they may take, and at least a few.
-const BLOCKS_FOR_TWIN: u64 = 8;
-const FEW_TWINS: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Repairer {
@@ -63,8 +58,6 @@ impl Repairer {
             })
         });
         let vacancies = self.copiers.vacancies(view, reports).into_iter();
-        let wanted = most_twins(view.state.supply(), least).saturating_sub(view.map.twins.len());
-        let vacancies = vacancies.take(wanted);
         let orders = Vec::from_iter(vacancies.zip(segments).map(|(copier, id)| (id, copier)));
         steps.extend((!orders.is_empty()).then_some(Step::BeginTwins { orders, least }));
     }
@@ -78,13 +71,6 @@ fn kept_in_sites(view: View) -> impl Iterator<Item = SegmentId> {
         state.map.segment(id).is_some_and(|row| state.is_kept_in_site(row))
             && state.staying_replica(id).is_some()
     })
-}
-
-/// How many may be under way, if they must leave `least` segments free.
-fn most_twins(supply: Supply, least: u64) -> usize {
-    let unpaired = supply.surplus.map_or(0, |(_, blocks)| blocks);
-    let blocks = 2 * supply.free.saturating_sub(least) + unpaired;
-    FEW_TWINS.max((blocks / BLOCKS_FOR_TWIN) as usize)
 }
 
 /// Where the segments lie that repair has yet to do and can read, with how many they are.

@@ -158,7 +158,7 @@ impl Zone {
     }
 
     #[inline]
-    fn count(&mut self, entry: Entry, bytes: i32) {
+    fn count(&mut self, entry: Entry, bytes: i32, is_victim: bool) {
         if self.is_empty() {
             if bytes < 0 {
                 return;
@@ -176,7 +176,8 @@ impl Zone {
             self.list = None;
         } else if let Some(list) = &mut self.list {
             push(&mut list.dead, name);
-            if list.dead.len() > list.entries.len() / DEAD_SHARE {
+            // A victim's list is about to go as a whole.
+            if !is_victim && list.dead.len() > list.entries.len() / DEAD_SHARE {
                 list.purge();
             }
         }
@@ -288,7 +289,7 @@ impl Inventory {
         let account = &mut self.accounts[segment];
         let zone = &mut account.zones[zone];
         let before = zone.sums();
-        zone.count(entry, bytes);
+        zone.count(entry, bytes, account.is_victim);
         account.sums.replace(before, zone.sums());
         self.sums.replace(before, zone.sums());
     }

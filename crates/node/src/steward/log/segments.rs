@@ -1,7 +1,6 @@
 //! The segments that this node appends to. It keeps spares, so that neither an election nor any one
 //! slow server stops its writes.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
@@ -21,7 +20,8 @@ use crate::steward::log::first_footers::{FirstFooters, Preparer};
 use crate::steward::log::footers::Trimmed;
 use crate::steward::log::streams::Stream;
 
-/// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
+/// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all. Relocations can
+/// wait for an election, so what they fill counts only for [`NOTICE`].
 const AHEAD: Duration = Duration::from_millis(300);
 const MOST: usize = 16;
 /// A segment's successor is asked for about this long before it is full, so that the coordinators need not hurry.
@@ -83,7 +83,10 @@ impl Open {
 pub struct Segments {
     /// The oldest first.
     open: Vec<Open>,
-    filled: VecDeque<Moment>,
+    /// Until when each that was lately filled counts, and whether it was by relocations.
+    filled: Vec<(Moment, bool)>,
+    /// The spares that relocations must leave.
+    for_puts: usize,
     /// Of bytes.
     appending: Rate,
     /// Something changed that may call for more segments.
@@ -194,7 +197,8 @@ impl Segments {
             }
             assert!(address.offset > 0, "a batch fits in an empty segment");
             (open.closed, self.stale) = (true, true);
-            self.filled.push_back(ctx.now);
+            let is_moved = stream == Stream::Moved;
+            self.filled.push((ctx.now + if is_moved { NOTICE } else { AHEAD }, is_moved));
         }
     }
 
@@ -257,7 +261,14 @@ impl Segments {
         taking.map(|open| open.room(ctx)).max().unwrap_or(0)
     }
 
-    /// The same, among those whose servers are both healthy.
+    /// Whether relocations must wait for more segments, since puts may need all that are left.
+    pub fn are_for_puts(&self, ctx: &Context) -> bool {
+        let room: usize = self.open.iter().map(|open| open.room(ctx)).sum();
+        ctx.map.globals.space.has_room()
+            && room < self.for_puts * ctx.map.settings.segment_bytes as usize / 2
+    }
+
+    /// The bytes left in the emptiest segment whose servers are both healthy.
     pub fn healthy_room(&self, ctx: &Context) -> usize {
         let is_fit = |open: &&Open| {
             open.takes_appends() && open.replicas.iter().all(|it| ctx.pool.is_healthy(it.server))
@@ -355,7 +366,7 @@ impl Segments {
         if std::mem::replace(&mut self.allocations, ordinal) != ordinal {
             self.allocating.reset();
         }
-        while self.filled.pop_front_if(|at| ctx.now - *at > AHEAD).is_some() {}
+        self.filled.retain(|(until, _)| ctx.now <= *until);
         // In a shortage, a spare here could be what another node lacks to clean into.
         let ample = ctx.map.globals.space.has_room() && self.open.len() < UNSEALED;
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
@@ -376,6 +387,8 @@ impl Segments {
         let for_feed = self.of_feed().max(1).min(most);
         let wanted =
             if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
+        let by_puts = self.filled.iter().filter(|(_, is_moved)| !is_moved).count();
+        self.for_puts = by_puts.min(wanted.saturating_sub(2 + for_feed)).min(extra);
         // So the next is asked for before the one is full.
         let early = match (ample, is_lean) {
             (true, true) => ctx.map.settings.segment_bytes as usize / 4,

@@ -276,6 +276,7 @@ impl Cleaner {
     /// Begins some relocations, or else takes the next page.
     fn step(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) -> Option<()> {
         if self.moves.has_unbegun() {
+            (!log.segments.are_for_puts(ctx)).then_some(())?;
             return self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes));
         }
         let id = *self.queue.last()?;
