@@ -84,8 +84,6 @@ pub struct Context {
     pub counters: Counters,
     pub scheduler: Scheduler,
     pub background: Budget,
-    /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
-    pub callers_held: Moment,
     /// The steward has had nothing left over at some time since the last round.
     pub has_caught_up: bool,
     /// The earliest time that any part asked for in this poll.
@@ -134,7 +132,6 @@ impl Context {
             surveys: Vec::new(),
             counters: Counters::default(),
             background: Budget::default(),
-            callers_held: Moment::default(),
             has_caught_up: false,
             wake: Moment::NEVER,
             looked: Moment::NEVER,

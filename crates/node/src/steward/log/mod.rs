@@ -152,7 +152,12 @@ impl Log {
     /// Whether the pool's links have as much of the log as they hold.
     #[inline]
     pub fn is_crowded(&self) -> bool {
-        self.in_flight + self.open.length() >= self.window.size().max(LEAST_WINDOW)
+        self.in_flight + self.open.length() >= self.window()
+    }
+
+    #[inline]
+    pub fn window(&self) -> usize {
+        self.window.size().max(LEAST_WINDOW)
     }
 
     /// Whether a change of this size may be logged. If not, it asks for a segment with that much room.

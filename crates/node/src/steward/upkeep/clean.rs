@@ -159,7 +159,7 @@ impl Cleaner {
     }
 
     pub fn poll(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
-        self.effort.follow(ctx);
+        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
         if self.victims.were_withdrawn(ctx) {
             (self.pass, self.moves, self.is_wanted) = (None, Moves::default(), true);
         }
@@ -169,14 +169,8 @@ impl Cleaner {
             self.begin(ctx, shards, &mut log.inventory);
         }
         let Some(pass) = self.pass else { return };
-        // While puts wait for space, what they wait for is the cleaner.
-        if ctx.map.globals.space.has_room()
-            && (writes.queues.awaits_log() || ctx.pool.is_congested(ctx.now))
-        {
-            self.effort.share.give_way(ctx.now);
-        }
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
-        if !(self.moves.has_unbegun() && self.queue.is_empty() && self.effort.has_room(ctx.now)) {
+        if !(self.moves.has_unbegun() && self.queue.is_empty() && self.effort.has_room(log, ctx.now)) {
             self.review.hasten(period);
         }
         if self.review.due(ctx.now, RARER * period) && self.review_shards(ctx, shards, log, pass) {
@@ -378,7 +372,7 @@ impl Cleaner {
             is_clean &= *stage == Stage::Clean
                 || *stage != Stage::Unwalked && !upheld(Rule::CleanedInTables);
         });
-        self.effort.share.keep(relocating, ctx.now);
+        self.effort.under_way.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
         if is_counted && self.effort.is_overdue(ctx.now) && self.cutting.proposal_due(ctx.now) {
             self.cut_short(ctx, pass);

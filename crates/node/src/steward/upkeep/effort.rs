@@ -1,7 +1,7 @@
 //! Spreads the work of a pass over the time that the free space leaves for it.
 //!
 //! Work is counted in bytes of the node's [budget](crate::background), most often as a multiple of its gentle rate.
-//! It goes slower if its [`Share`] of the links is used up.
+//! On full links it goes slower, since the log's window also bounds the relocations under way.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use hotshard_format::time::Moment;
 use crate::background::{Class, GENTLE};
 use crate::context::Context;
 use crate::pace::Pace;
+use crate::steward::log::Log;
 use crate::steward::shard::index::PAGE_BYTES;
 use crate::steward::shard::load::bulk_rate;
-use crate::steward::upkeep::share::Share;
+use crate::steward::upkeep::under_way::UnderWay;
 
 /// What a page in memory counts for, and a record beside its bytes. The gentle rate is 20,000 pages, or 50,000 tiny records.
 const PAGE: u64 = GENTLE / 20_000;
@@ -26,8 +27,9 @@ const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 1.0;
 const SHORTAGE: f64 = 16.0;
-/// For how long after callers were held back it borrows nothing. That spans many of their bursts.
-const GIVE_WAY: Duration = Duration::from_millis(250);
+/// How many of the log's windows may be under way: at any time, and for what the free space calls for. A relocation takes
+/// three round trips and goes ahead of clients' writes, so it has a third of this many shares of a full link.
+static WINDOWS: std::sync::LazyLock<[f64; 2]> = std::sync::LazyLock::new(|| [("X_K1", 1.0), ("X_K2", 4.0)].map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap())));
 /// The multiple that always counts as needed, so that a pass goes on past relocations that are stuck.
 const CRAWL: f64 = 1.0 / 64.0;
 /// This is more than the thread can do, and only bounds the work of one pool round.
@@ -67,10 +69,9 @@ impl Pages {
 
 #[derive(Default)]
 pub struct Effort {
-    stored: Option<u64>,
     /// The bytes a second that the free space calls for, and their pace.
     needed: (u64, Pace),
-    pub share: Share,
+    pub under_way: UnderWay,
     /// What is left of the window.
     room: u64,
     /// In this pass: the pages, the work that they were, and the same for the records.
@@ -78,9 +79,8 @@ pub struct Effort {
     walking: u64,
     records: u64,
     moving: u64,
-    /// The work that all its records will be, by the inventory, and their bytes.
+    /// The work that all its records will be, by the inventory.
     expected: u64,
-    expected_bytes: u64,
     pub aim: Aim,
     /// When it began, and the time that it has.
     began: Moment,
@@ -88,20 +88,9 @@ pub struct Effort {
 }
 
 impl Effort {
-    /// Begins a pool round. It watches what clients store.
-    pub fn follow(&mut self, ctx: &mut Context) {
-        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
-        let stored = ctx.counters.stored_bytes;
-        let bytes = stored - self.stored.replace(stored).unwrap_or(stored);
-        // Puts that wait for room store nothing, and their pace from before is the one to go by.
-        if ctx.map.globals.space.has_room() {
-            self.share.follow(bytes as usize, ctx.now);
-        }
-    }
-
     /// Begins a pass that is expected to move this many records and bytes.
     pub fn begin(&mut self, ctx: &Context, (records, bytes): (u64, u64), aim: Aim) {
-        (self.expected, self.expected_bytes) = (records * RECORD + bytes, bytes);
+        self.expected = records * RECORD + bytes;
         (self.aim, self.began) = (aim, ctx.now);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
     }
@@ -113,7 +102,7 @@ impl Effort {
     pub fn review(&mut self, ctx: &mut Context, pages: Pages, under_way: u64) {
         let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
         let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let (all, lag) = (pages.work(ctx) + self.walking + self.expected, self.share.lag());
+        let (all, lag) = (pages.work(ctx) + self.walking + self.expected, self.under_way.lag());
         // One that has fallen behind catches up, at no more than four times the pace.
         let within = |time: Duration| {
             let time = time - lag.min(time.mul_f64(MOST_LAG));
@@ -124,19 +113,14 @@ impl Effort {
         let walks = self.pages + pages.here + pages.away > 0;
         self.given = if walks { cleaning.longest_pass() } else { cleaning.usual_pass() };
         let needed = if self.aim == Aim::Survey { 0.0 } else { within(cleaning.longest_pass()) };
-        self.share.needs(needed * GENTLE as f64 / all.max(1) as f64 * self.expected_bytes as f64);
         let multiple = match (self.aim, ctx.map.globals.space.has_room()) {
             (Aim::Survey, true) => 1.0,
             (Aim::Space, true) => within(self.given).max(if walks { 1.0 } else { SLOWEST }),
             (Aim::Repair, true) => within(self.given).max(REPAIRING),
             (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
         };
-        // Room for repair is made with the time to spare too, unless callers wait or their requests come densely.
-        let borrows = self.aim == Aim::Repair
-            && ctx.gathering.is_zero()
-            && ctx.now - ctx.callers_held > GIVE_WAY;
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
-        ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
+        ctx.background.assure(Class::Cleaning, rate(multiple), self.aim == Aim::Repair);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
@@ -144,7 +128,7 @@ impl Effort {
 
     /// Whether the pass has had twice its time, and so long that ending it costs little beside that.
     pub fn is_overdue(&self, now: Moment) -> bool {
-        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.share.lag() * OVERDUE.1)
+        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.under_way.lag() * OVERDUE.1)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -157,8 +141,9 @@ impl Effort {
     }
 
     /// Whether another relocation may be under way. If not, the next review may make room.
-    pub fn has_room(&self, now: Moment) -> bool {
-        self.room > 0 && self.share.has_room(self.needed.1.free_at() <= now, now)
+    pub fn has_room(&self, log: &Log, now: Moment) -> bool {
+        let windows = WINDOWS[usize::from(self.needed.1.free_at() <= now)];
+        self.room > 0 && (self.under_way.bytes as f64) < windows * log.window() as f64
     }
 
     pub fn page(&mut self, ctx: &mut Context, fetched: bool) {
@@ -173,7 +158,7 @@ impl Effort {
         if self.needed.1.free_at() <= now {
             self.needed.1.spend(ctx.background.since(), work, self.needed.0);
         }
-        self.share.begin(count, bytes, now);
+        self.under_way.begin(count, bytes, now);
         (self.records, self.moving) = (self.records + count as u64, self.moving + work);
         self.room = self.room.saturating_sub(work);
         ctx.background.spend(Class::Cleaning, work, ctx.now);
@@ -190,7 +175,7 @@ mod tests {
         let tuning = Tuning { bulk_bytes_per_second, ..Tuning::default() };
         let mut ctx = Context::new(Config { tuning, ..Config::for_tests() });
         let mut effort = Effort::default();
-        effort.follow(&mut ctx);
+        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
         effort.review(&mut ctx, Pages { here: 50_000, away: 50_000 }, 0);
         ctx.now = Moment(0) + Duration::from_secs(1);
         while effort.is_due(&mut ctx) {
@@ -209,7 +194,7 @@ mod tests {
         for millis in 0..5000 {
             let before = effort.records;
             (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            effort.follow(&mut ctx);
+            ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
             effort.review(&mut ctx, Pages::default(), 0);
             while effort.is_due(&mut ctx) {
                 effort.records(&mut ctx, 1, 400);
@@ -228,7 +213,7 @@ mod tests {
         let mut moved = Vec::new();
         for millis in 0..1000 {
             (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            effort.follow(&mut ctx);
+            ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
             effort.review(&mut ctx, Pages::default(), 0);
             while effort.records < 10_000 && effort.is_due(&mut ctx) {
                 effort.records(&mut ctx, 1, 400);
@@ -239,18 +224,9 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_gives_way_to_callers_but_never_stops() {
-        let holding_over = |bearable| {
-            repaired(|ctx, records| {
-                if records > bearable {
-                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
-                }
-            })
-        };
-        assert_eq!(
-            [holding_over(0), holding_over(150)].map(|it| (12..=15).contains(&it)),
-            [true; 2]
-        );
+    fn a_repair_gives_way_on_a_crowded_host_but_never_stops() {
+        let beside = |load| repaired(|ctx, _| ctx.background.note_load(load));
+        assert_eq!([beside(0.6), beside(1.0)].map(|it| (12..=15).contains(&it)), [true; 2]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ mod effort;
 mod moves;
 pub mod passed;
 pub mod reap;
-mod share;
+mod under_way;
 pub mod slack;
 mod survey;
 pub mod timers;

@@ -107,7 +107,7 @@ impl Moves {
             }
             return Some(());
         };
-        if log.is_backed_up() || !effort.has_room(ctx.now) || !effort.is_due(ctx) {
+        if log.is_backed_up() || !effort.has_room(log, ctx.now) || !effort.is_due(ctx) {
             return None;
         }
         let (mut items, mut parts) = (Vec::new(), ArrayVec::<Range<u32>, STRIDE>::new());
