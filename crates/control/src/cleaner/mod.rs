@@ -264,7 +264,11 @@ impl Cleaner {
 
     fn space(&mut self, supply: Supply, view: View, servers: &ServerWatch) -> Space {
         // Puts must not take the space that the queue still needs.
-        let roomy = supply.free > supply.reserve
+        let backlog = &self.supervisor.backlog;
+        let is_repaid = view.map.globals.space.has_room()
+            && !view.state.lacks_reserve(supply)
+            && supply.soon_free as f64 + backlog.frees - backlog.unmoved > supply.reserve as f64;
+        let roomy = (supply.free > supply.reserve || is_repaid)
             && supply.soon_free > (supply.reserve + supply.deep) / 2 + self.owed();
         if roomy && !self.repair_needs_the_rest(supply, view) {
             (self.shortage, self.planned.promised) = (None, None);

@@ -4,7 +4,7 @@ use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, Serv
 use hotshard_map::{Change, Extent, Member, Segment, SegmentState, Space};
 
 use super::{Kind, State};
-use crate::pool::Content;
+use crate::pool::{Content, Supply};
 
 impl State {
     pub(super) fn allocate(&mut self, from: Incarnation, ordinal: u64, avoid: &[Option<ServerId>]) {
@@ -28,10 +28,16 @@ impl State {
     pub(super) fn guard_reserve(&mut self) {
         let supply = self.supply();
         self.map.globals.headroom = supply.headroom().try_into().unwrap_or(u32::MAX);
-        if self.formed() && self.map.globals.space.has_room() && supply.free <= supply.reserve {
+        if self.formed() && self.map.globals.space.has_room() && self.lacks_reserve(supply) {
             self.map.globals.space = Space::Tight;
         }
         self.map.globals.scarce = self.formed() && supply.free <= supply.last;
+    }
+
+    /// Whether the reserve is touched. Cleaning may borrow a part of it for as many segments as it is about to free.
+    pub(crate) fn lacks_reserve(&self, supply: Supply) -> bool {
+        let coming = self.victims.len() as u64 + supply.soon_free.saturating_sub(supply.free);
+        supply.free + coming.min(supply.reserve - supply.kept) <= supply.reserve
     }
 
     /// Opens one segment for each list of servers to avoid, or none at all.
