@@ -160,7 +160,7 @@ impl Cleaner {
         let metered = if urgent.is_some() { f64::INFINITY } else { self.meter.moves };
         let share = (marks.repair_budget - backlog.live() - moved_for_puts).min(metered).max(0.0);
         marks.repair_budget = moved_for_puts + share;
-        if informed && lacks_room && super::marks::x("X_CHEAP", 1.0) > 0.0 {
+        if informed && lacks_room {
             // Beside a twin, emptying it gains as much as emptying any other segment that is as dense.
             let is_cheap = |it: &&Candidate| {
                 it.live <= self.meter.density && needs_repair(it.homes, view, servers)
@@ -193,10 +193,6 @@ impl Cleaner {
         }
 
         let (count, gain) = (selection.len(), selection.gain);
-        if super::marks::x("X_TRACE", 0.0) > 0.0 {
-            let open = view.map.all_segments().filter(|it| it.1.state.writer().is_some()).count();
-            eprintln!("{:?} n {count} d {:.2} L {:.0} cap {} res {} free {} soon {} open {open} queue {} unmoved {:.0} asdone {:.0} floor {:.0} low {:.0} budget {:.0} rate {:.0} twins {} {:?}", view.awake, selection.live / count as f64, live(view), supply.capacity, supply.reserve, supply.free, supply.soon_free, view.state.victims.len(), backlog.unmoved, marks.free, marks.floor, marks.low, marks.budget, self.demand.rate, view.map.twins.len(), view.map.globals.space);
-        }
         debug!(
             count,
             gain,

@@ -68,7 +68,7 @@ impl Demand {
     /// The room that is filled while a victim of this density waits in the queue. A slow steward makes that longer.
     pub fn queued(&self, cleaning: Cleaning, density: f64) -> f64 {
         let usual = self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES;
-        usual.min(self.rate * LEAD_SECONDS).max(self.longest_queue * x("X_LONG", 1.0))
+        usual.min(self.rate * LEAD_SECONDS).max(self.longest_queue)
     }
 
     /// For how many milliseconds the headroom lasts, if this share of each victim has to be moved.
@@ -123,10 +123,11 @@ impl Marks {
         // A failure takes its share of the reserve, and stewards replace their open segments. That is much of a small pool.
         let for_failover = (reserve + demand.rate * LEAD_SECONDS).min(most);
         // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
-        let cushion = at_risk.map_or(0.0, |share| for_failover.max(capacity * share));
-        let floor = lead.max(reserve / x("X_FLOOR", 3.0)).min(capacity / REPAIR_SHARE as f64).max(1.0);
+        // The repair leaves only what it takes for each steward to open a segment.
+        let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover.max(capacity * share));
+        let floor = lead.max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
         // While segments are under half live, cleaning costs next to nothing.
-        let affordable = (garbage * x("X_SHARE", FREE_SHARE)).max(garbage - live);
+        let affordable = (garbage * FREE_SHARE).max(garbage - live);
         let head_start = cushion.max(lead + queued.min(most)).min(affordable);
         let head_start = head_start.max(queued.min(lead) + (floor + 1.0).max(lead / 2.0));
         // A victim gives back more than it takes, so any may have the last free segment. Even with
@@ -134,14 +135,10 @@ impl Marks {
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
         let [budget, repair_budget] =
-            [MOVED_SHARE, REPAIRED_SHARE].map(|share| ((headroom + moved * x("X_MOVED", 1.0)).min(most) * share).max(room));
+            [MOVED_SHARE, REPAIRED_SHARE].map(|share| ((headroom + moved).min(most) * share).max(room));
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
         let (floor, low) = (reserve + floor, reserve + head_start);
         Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
-}
-
-pub(crate) fn x(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }

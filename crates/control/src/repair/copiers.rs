@@ -13,8 +13,8 @@ use crate::command::Step;
 use crate::reports::Reports;
 use crate::view::View;
 
-/// The twins that a copier has at once. They keep it busy while it is given more.
-const TWINS_EACH: usize = 8;
+/// The twins that a copier has at once, if room is scarce and if not. They keep it busy while it is given more.
+const TWINS_EACH: (usize, usize) = (2, 8);
 /// Each copier may keep a read or a write queued at a server, so their number is bounded by the servers'.
 const COPIERS_FOR_SERVER: usize = 4;
 /// A copier that has written nothing for this long loses its twins, and gets none for as long.
@@ -52,13 +52,14 @@ impl Copiers {
     }
 
     /// A copier for each twin that may begin, so that those with the fewest come first.
-    pub fn vacancies(&self, view: View, reports: &Reports) -> Vec<Incarnation> {
+    pub fn vacancies(&self, most: usize, view: View, reports: &Reports) -> Vec<Incarnation> {
         let (held, chosen) = (held(view), self.choose(view, reports));
         let with_room = |nth| {
             let held = &held;
             chosen.iter().copied().filter(move |id| held.get(id).is_none_or(|count| *count <= nth))
         };
-        (0..TWINS_EACH).flat_map(with_room).collect()
+        let wanted = most.max(TWINS_EACH.0 * chosen.len()).saturating_sub(view.map.twins.len());
+        (0..TWINS_EACH.1).flat_map(with_room).take(wanted).collect()
     }
 
     /// Stewards are the busiest, so they copy only while the other members are fewer than the servers.

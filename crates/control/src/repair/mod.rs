@@ -13,7 +13,7 @@ use hotshard_map::{Map, Segment, Space};
 
 use crate::command::Step;
 use crate::leader::servers::ServerWatch;
-use crate::pool::usable;
+use crate::pool::{Supply, usable};
 use crate::reports::Reports;
 use crate::state::{Homes, Kind, retained};
 use crate::view::View;
@@ -22,6 +22,10 @@ use copiers::Copiers;
 
 /// A server that is merely down may come back with its replicas, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
+
+/// A twin that waits for its copier holds room that cleaning could use. So beyond the few that keep each copier
+/// busy, one is under way for this many blocks that they may take.
+const BLOCKS_FOR_TWIN: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Repairer {
@@ -57,7 +61,8 @@ impl Repairer {
                 *has_room.entry(beside.server).or_insert_with(look)
             })
         });
-        let vacancies = self.copiers.vacancies(view, reports).into_iter();
+        let most = most_twins(view.state.supply(), least);
+        let vacancies = self.copiers.vacancies(most, view, reports).into_iter();
         let orders = Vec::from_iter(vacancies.zip(segments).map(|(copier, id)| (id, copier)));
         steps.extend((!orders.is_empty()).then_some(Step::BeginTwins { orders, least }));
     }
@@ -71,6 +76,13 @@ fn kept_in_sites(view: View) -> impl Iterator<Item = SegmentId> {
         state.map.segment(id).is_some_and(|row| state.is_kept_in_site(row))
             && state.staying_replica(id).is_some()
     })
+}
+
+/// How many may be under way, if they must leave `least` segments free.
+fn most_twins(supply: Supply, least: u64) -> usize {
+    let unpaired = supply.surplus.map_or(0, |(_, blocks)| blocks);
+    let blocks = 2 * supply.free.saturating_sub(least) + unpaired;
+    (blocks / BLOCKS_FOR_TWIN) as usize
 }
 
 /// Where the segments lie that repair has yet to do and can read, with how many they are.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_control::{Progress, Request};
 use hotshard_map::Space;
 
-use crate::model::{Cluster, Node, RECORD_BYTES, STEP, Server, Shape, ms};
+use crate::model::{Cluster, Node, RECORD_BYTES, Records, STEP, Server, Shape, ms};
 
 /// A cluster of `shape` whose pool is `percent` full, and idle.
 pub fn filled(shape: &Shape, percent: u64) -> Cluster {
@@ -48,6 +48,19 @@ fn sustained_overwrites_never_wait() {
     let rounds = cluster.status().rounds;
     cluster.run(ms(30_000));
     assert_eq!(cluster.status().rounds, rounds);
+}
+
+/// Each second, puts overwrite a twentieth of the pool. A second of them would take a third of the garbage.
+#[test]
+fn a_small_and_busy_pool_keeps_little_free() {
+    let mut cluster = filled(&Shape { nodes: 3, segments_per_server: 260, ..Shape::default() }, 70);
+    cluster.world.records.put_rate = 420.0;
+    cluster.run(ms(20_000));
+    let records = &mut cluster.world.records;
+    (records.puts, records.moved, records.held) = (0, 0, 0);
+    cluster.run(ms(20_000));
+    let Records { puts, moved, held, .. } = cluster.world.records;
+    assert!(moved < 0 * puts && held == 0, "{moved} moved for {puts}, and {held} held");
 }
 
 #[test]

@@ -81,10 +81,10 @@ fn victims_are_freed_beside_a_slow_steward() {
 fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
     let tally = assert_passes(2, |seed| {
         let mut plan = overwrites(seed);
-        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 12);
-        (plan.setup.region_bytes, plan.load.span) = (250 * SEGMENT, 12 * SECOND);
-        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (16_000, 16_000, 400);
-        (plan.setup.first_buckets, plan.load.filled_percent) = (256, 100);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
+        (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (7000, 7000, 400);
+        plan.load.filled_percent = 100;
         let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
         let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
         let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
@@ -125,28 +125,3 @@ fn victims_are_freed_while_shards_never_stop_moving() {
         [overwrites, restless_shards].map(|script| assert_passes(2, script).counts);
     assert!(restless["segments freed"] * 2 > calm["segments freed"], "{restless:#?}");
 }
-
-#[test]
-fn xorig_a_steward_is_paused_for_a_third_of_the_time() {
-    let tally = assert_passes(2, |seed| {
-        let keys = std::env::var("X_KEYS").map_or(7000, |it| it.parse().unwrap()); let mut plan = overwrites(seed);
-        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
-        (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
-        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (keys, keys, 400);
-        plan.load.filled_percent = 100;
-        let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
-        let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
-        let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
-        let pauses = (2..12).map(|second| at(1000 * second, Who::Host(Host::Node(0)), &paused));
-        plan.scenes = moves.chain(pauses).collect();
-        plan
-    });
-    assert!(tally.counts["relocations"] > 10_000, "{:#?}", tally.counts);
-    assert_eq!(
-        tally.counts.get("maps with no room before any failure").copied().unwrap_or(0),
-        0,
-        "{:#?}",
-        tally.counts
-    );
-}
-

@@ -29,7 +29,7 @@ const REPAIRING: f64 = 1.0;
 const SHORTAGE: f64 = 16.0;
 /// How many of the log's windows may be under way: at any time, and for what the free space calls for. A relocation takes
 /// three round trips and goes ahead of clients' writes, so it has a third of this many shares of a full link.
-static WINDOWS: std::sync::LazyLock<[f64; 2]> = std::sync::LazyLock::new(|| [("X_K1", 1.0), ("X_K2", 4.0)].map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap())));
+const WINDOWS: [usize; 2] = [1, 4];
 /// The multiple that always counts as needed, so that a pass goes on past relocations that are stuck.
 const CRAWL: f64 = 1.0 / 64.0;
 /// This is more than the thread can do, and only bounds the work of one pool round.
@@ -143,7 +143,7 @@ impl Effort {
     /// Whether another relocation may be under way. If not, the next review may make room.
     pub fn has_room(&self, log: &Log, now: Moment) -> bool {
         let windows = WINDOWS[usize::from(self.needed.1.free_at() <= now)];
-        self.room > 0 && (self.under_way.bytes as f64) < windows * log.window() as f64
+        self.room > 0 && self.under_way.bytes < windows * log.window()
     }
 
     pub fn page(&mut self, ctx: &mut Context, fetched: bool) {
