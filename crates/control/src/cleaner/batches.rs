@@ -251,7 +251,8 @@ impl Cleaner {
         let backlog = &self.supervisor.backlog;
         let (garbage, moved) = (room as f64 - live, (backlog.live() - backlog.unmoved).max(0.0));
         let queued = self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE));
-        let mut marks = Marks::new(left, &self.demand, Outlook { live, garbage, at_risk, queued, moved });
+        let mut marks =
+            Marks::new(left, &self.demand, Outlook { live, garbage, at_risk, queued, moved });
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         marks.free += backlog.frees - backlog.unmoved;
         marks

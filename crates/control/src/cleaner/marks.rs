@@ -67,7 +67,8 @@ impl Demand {
 
     /// The room that is filled while a victim of this density waits in the queue. A slow steward makes that longer.
     pub fn queued(&self, cleaning: Cleaning, density: f64) -> f64 {
-        let usual = self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES;
+        let usual =
+            self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES;
         usual.min(self.rate * LEAD_SECONDS).max(self.longest_queue)
     }
 
@@ -134,8 +135,8 @@ impl Marks {
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
-        let [budget, repair_budget] =
-            [MOVED_SHARE, REPAIRED_SHARE].map(|share| ((headroom + moved).min(most) * share).max(room));
+        let [budget, repair_budget] = [MOVED_SHARE, REPAIRED_SHARE]
+            .map(|share| ((headroom + moved).min(most) * share).max(room));
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
         let (floor, low) = (reserve + floor, reserve + head_start);

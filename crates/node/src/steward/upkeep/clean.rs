@@ -170,7 +170,10 @@ impl Cleaner {
         }
         let Some(pass) = self.pass else { return };
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
-        if !(self.moves.has_unbegun() && self.queue.is_empty() && self.effort.has_room(log, ctx.now)) {
+        if !(self.moves.has_unbegun()
+            && self.queue.is_empty()
+            && self.effort.has_room(log, ctx.now))
+        {
             self.review.hasten(period);
         }
         if self.review.due(ctx.now, RARER * period) && self.review_shards(ctx, shards, log, pass) {

@@ -33,7 +33,8 @@ impl UnderWay {
 
     /// Takes all but the newest `left` as ended. They end in about the order in which they began.
     pub fn keep(&mut self, left: usize, now: Moment) {
-        while let Some((_, bytes, began)) = self.begun.pop_front_if(|it| it.0 + left <= self.count) {
+        while let Some((_, bytes, began)) = self.begun.pop_front_if(|it| it.0 + left <= self.count)
+        {
             self.bytes -= bytes;
             self.trip = (self.trip * 7 + LONGEST_TRIP.min(now - began)) / 8;
         }
