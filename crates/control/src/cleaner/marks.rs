@@ -14,6 +14,8 @@ const LEAD_SECONDS: f64 = 1.0;
 const LEAD_SHARES: [f64; 2] = [1.0 / 100.0, 1.0 / 8.0];
 /// The most of the garbage that is kept free. That makes victims denser, and costs about half as many relocations again.
 pub(super) const FREE_SHARE: f64 = 0.3;
+/// While segments are no fuller than this, cleaning moves a record for every third put at most, and any room may be free.
+const SPARSE: f64 = 0.55;
 /// From when it is queued, a victim takes about so many passes to be free.
 const QUEUED_PASSES: f64 = 2.0;
 /// What is remembered of the queue's length from one sample to the next. Half is gone in about 2 s.
@@ -127,8 +129,7 @@ impl Marks {
         // The repair leaves only what it takes for each steward to open a segment.
         let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover.max(capacity * share));
         let floor = lead.max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
-        // While segments are under half live, cleaning costs next to nothing.
-        let affordable = (garbage * FREE_SHARE).max(garbage - live);
+        let affordable = (garbage * FREE_SHARE).max(garbage + live - live / SPARSE);
         let head_start = cushion.max(lead + queued.min(most)).min(affordable);
         let head_start = head_start.max(queued.min(lead) + (floor + 1.0).max(lead / 2.0));
         // A victim gives back more than it takes, so any may have the last free segment. Even with

@@ -37,7 +37,7 @@ impl Backlog {
     }
 
     /// A segment with one replica left goes before those that only have to move. Then the densest go first, since
-    /// the others may be cleaned before their turn comes.
+    /// the others may be cleaned before their turn comes. Last are those that no survey has seen, such as empty spares.
     fn search(&mut self, view: View) {
         let retained = view.map.feed.retained.iter().map(|(id, row)| (*id, row));
         let all =
@@ -45,7 +45,7 @@ impl Backlog {
         let ranked = all.filter(|(_, homes)| self.sought.contains(homes)).map(|(id, homes)| {
             let is_exposed = homes.servers().filter(|id| view.map.servers[id].up).count() < 2;
             let live = view.stock.found().and_then(|found| found.live(id, &view.state));
-            (is_exposed, live.unwrap_or(u32::MAX), id)
+            (is_exposed, live, id)
         });
         self.segments = BTreeSet::from_iter(ranked).into_iter().map(|(.., id)| id).collect();
     }

@@ -165,6 +165,7 @@ fn repair_waits_for_a_server_that_is_merely_down_and_frees_its_rows() {
     cluster.run(ms(3000));
     assert_eq!(cluster.status().segments_repaired, 0);
     cluster.within(ms(8000), |c| c.status().under_replicated == 0);
+    eprintln!("{} {segments} {:?} {}", cluster.status().segments, cluster.map().globals, cluster.status().segments_cleaned);
     assert!(cluster.status().segments <= segments + 4);
     cluster.world.servers[0].answers = true;
     cluster.within(ms(1000), |c| c.status().server_list[0].used_bytes < 1 << 20);
