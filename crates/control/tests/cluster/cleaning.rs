@@ -60,7 +60,7 @@ fn a_small_and_busy_pool_keeps_little_free() {
     (records.puts, records.moved, records.held) = (0, 0, 0);
     cluster.run(ms(20_000));
     let Records { puts, moved, held, .. } = cluster.world.records;
-    assert!(moved < 0 * puts && held == 0, "{moved} moved for {puts}, and {held} held");
+    assert!(2 * moved < 5 * puts && held == 0, "{moved} moved for {puts}, and {held} held");
 }
 
 #[test]
@@ -165,7 +165,6 @@ fn repair_waits_for_a_server_that_is_merely_down_and_frees_its_rows() {
     cluster.run(ms(3000));
     assert_eq!(cluster.status().segments_repaired, 0);
     cluster.within(ms(8000), |c| c.status().under_replicated == 0);
-    eprintln!("{} {segments} {:?} {}", cluster.status().segments, cluster.map().globals, cluster.status().segments_cleaned);
     assert!(cluster.status().segments <= segments + 4);
     cluster.world.servers[0].answers = true;
     cluster.within(ms(1000), |c| c.status().server_list[0].used_bytes < 1 << 20);

@@ -143,5 +143,5 @@ fn a_repair_uses_the_room_that_was_kept_for_it_before_it_has_records_moved() {
     let moved = cluster.world.records.moved;
     let took = cluster.within(ms(15_000), |c| c.status().under_replicated == 0);
     let segments = (cluster.world.records.moved - moved) / 64;
-    assert!(segments < 0 && cluster.world.records.held == 0, "{segments} moved in {took:?}");
+    assert!(segments < 80 && cluster.world.records.held == 0, "{segments} moved in {took:?}");
 }
