@@ -26,7 +26,7 @@ and no healthy process is given up.
 | Reads of records over 4 KiB | What the links brought in the last 50 ms, up to 3 MiB, and 64 MiB in unfinished batches | Batches take turns. Past 64 MiB only the oldest goes on, and those that hold under 1 MiB, up to 128 MiB beside the oldest. | `origin/large_reads.rs` |
 | Reads for the pages of scans | What the links brought in the last 50 ms | Pages take turns, and are refused after half their time. | `origin/scan/turns.rs` |
 | Other reads of records of 128 KiB or more | The same, and 1 MiB | Writes wait, and the cache goes without. | `channel/pool/` |
-| Relocations under way | What ended in the last 50 ms, or a quarter of that while writes wait. What the free space calls for gets more. | Cleaning and repair slow down. | `steward/upkeep/share.rs` |
+| Relocations under way | One window of the log, or four for what the free space calls for | Cleaning and repair slow down. | `steward/upkeep/share.rs` |
 | Reads on a link to a memory server | What was answered in the last 25 ms | New lookups wait. | `channel/window.rs` |
 | A steward's appends | What was committed in the last 50 ms | Writes wait. If over 32 keys do, they are refused after 250 ms. | `steward/write/key_queue.rs` |
 | Writes that wait for a steward's thread | 250 ms, and 100 ms in the inbox once a line has overflowed | They are refused, unless only a few wait. | `steward/write/inbox.rs`, `steward/write/key_queue.rs` |

@@ -69,13 +69,14 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// Each holds what one or two passes take. Stewards that have nothing left to do get a full one for repair.
+    /// Each holds what one pass takes, since more would come as a burst. Stewards that have nothing left to do get a full one for repair.
     fn fill(&mut self, marks: Marks, view: View) {
         let passed = (view.awake - std::mem::replace(&mut self.filled, view.awake)).as_secs_f64();
         let pass = view.map.globals.cleaning.usual_pass().as_secs_f64();
         let stewards = view.state.holdings().count() as f64;
         let moves = stewards * REPAIR_BYTES / f64::from(view.map.settings.segment_bytes);
-        self.gain = (self.gain + marks.pace * passed).min(marks.pace * 2.0 * pass);
+        let longest = pass.max(SEARCH_GAP.as_secs_f64() * view.map.segments.len() as f64);
+        self.gain = (self.gain + marks.pace * passed).min(marks.pace * longest);
         self.moves = (self.moves + moves * passed).min((moves * pass).max(1.0));
         if view.state.victims.is_empty() {
             (self.gain, self.moves) = (self.gain.max(f64::EPSILON), (moves * pass).max(1.0));
