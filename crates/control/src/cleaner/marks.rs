@@ -131,9 +131,9 @@ impl Marks {
         let floor = lead.max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
         let affordable = (garbage * FREE_SHARE).max(garbage + live - live / SPARSE);
         let head_start = cushion.max(lead + queued.min(most)).min(affordable);
-        // Whatever it costs, puts need some room beside the queue's, and twins some above their floor.
-        let needed = if at_risk.is_some() { least.max(lead / 2.0) } else { floor + reserve / 8.0 };
-        let head_start = head_start.max(queued.min(lead) + needed.max(1.0));
+        // Whatever it costs, puts need their lead beside the queue's room, and twins some room above their floor.
+        let needed = lead.max(if at_risk.is_none() { floor + reserve / 8.0 } else { 0.0 });
+        let head_start = head_start.max(needed + queued.min(lead));
         // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
