@@ -21,6 +21,14 @@ pub(super) fn decode(body: &[u8]) -> Result<State, String> {
 fn modernised(body: &[u8]) -> Result<Value, String> {
     let mut state = ciborium::from_reader(body).map_err(|error| error.to_string())?;
     modernise(&mut state);
+    // The reserve of a small cluster was larger.
+    let supply = state.deserialized::<State>().map_err(|error| error.to_string())?.supply();
+    remove(&mut state, "map.globals.headroom");
+    insert(
+        &mut state,
+        "map.globals.headroom",
+        &u32::try_from(supply.headroom()).unwrap_or(u32::MAX),
+    );
     Ok(state)
 }
 

@@ -1,0 +1,58 @@
+# Less room kept free, and one rule for the links
+
+Date: 2027-01-10
+
+## The problem
+
+With [the room for a failure](room-for-a-failure.md), a rack's loss still failed requests long after the failover. Repair was only half again as fast as in 0.5.0, and small pools moved twice the records.
+
+We had blamed repair, and meant to hold cleaning back while it ran. **That was a wrong guess.** Four racks had a node and three servers each, and took 200,000 puts a second. A trace by the second showed that the worst came after the repair had ended.
+Cleaning then moved 3.5 to 4 records for each put, for good, and the pool was `Tight` in a third of the looks.
+
+| Segments left after the loss | Before | After |
+|---|---|---|
+| Beside the tables | 388 | 388 |
+| Live | 266 | 266 |
+| The reserve | 38 | 21 |
+| Open, by the rule for spares | up to 33 | 17 to 24, counted |
+| Live share of a victim | 0.80 | 0.56 to 0.70 |
+
+Greedy cleaning costs about the live data over twice the garbage that lies in sealed segments. So of 122 segments of garbage, each one that is kept free or open counts.
+
+## What changed
+
+| Change | Why | What it gained |
+|---|---|---|
+| The deep reserve is no longer at least 24 segments. | That was for the copy of a dead steward's tail, which has long been taken from above it. | With the next row, 3.7 to 3.0 relocations for a put after the loss |
+| One bound on the head start: 30% of the garbage, unless segments stay under 55% live. | Three bounds went by a figure that counted each relocation since the last survey as new data. Without a bound the cleaner would have kept the freed reserve free. | |
+| Spares last 300 ms of puts, but only 100 ms of relocations. Relocations leave the puts' spares alone. | More cleaning meant more spares, and so denser victims. | With the next two, 3.0 to 2.3 |
+| The queue may borrow the upper part of the reserve. | That part is cleaning's working room, but using it stopped puts. | The original test of a paused steward passes. It had 12 maps with no room. |
+| The head start has the room that the queue has lately taken, and the queue's bound no longer counts moved records twice. | A slow steward keeps victims queued for longer than two passes. | Not measured by itself |
+| Twins leave a second of puts, and not a second reserve. The densest segments go first, and those that are as empty as the victims are cleaned instead. | Repair could use only half of the room that was kept for it. | In the model, 92 to 70 segments moved, and 1.7 to 1.2 s |
+| Each copier has two twins however scarce room is. | At full shape about 15 were under way, each with one read in a round. | See the runs |
+| A victim's lists in the inventory are not purged. | Each was sorted a dozen times as it emptied. | Not measured by itself |
+
+In the coordinators' model of that small pool, a put cost 3.46 relocations before and MODEL after.
+
+## What failed
+
+- **No limit on twins.** On slow links 32 of them waited for their copiers and held 16 of 126 segments, so puts stopped.
+- **Half a second of puts as the least head start.** The other stewards run ahead into half of it, so a pause of 300 ms used up the rest.
+- **30% of the garbage in any pool.** In one that was 30% live, the death of all nodes then stopped puts, to save cleaning that costs little.
+
+The test of a paused steward had been given a larger pool, in which cleaning began only in the last 1.5 of its 12 s. It has its first pool again, which is 76% live.
+
+## One rule for the links
+
+The copier's ceiling took any excess over the shortest round trip for a queue. It is now a window under the links' congestion control, which also sets the size of a piece and the number of twins at once.
+
+Relocations had a window of their own kind, with a second one for what clients store, and five cases. They now go by the log's window, which already knows the links: one of it, or four for what the free room calls for.
+With two in place of four, the slow links' tests had half again as many maps with no room.
+
+Both classes borrow by one rule. It has the thread's last millisecond as before, and the load that sets the period, which shows crowded hosts and busy servers.
+
+Bulk writes, expiry, and the loads and rebuilds of tables still have paces of their own.
+
+## The claim on racks
+
+`survives_rack_loss` now counts the relocations that make room for the repair, the head start, and the memory servers' threads as well as the stewards'. It still knows nothing of the links.
