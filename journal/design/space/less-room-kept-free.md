@@ -28,11 +28,11 @@ Greedy cleaning costs about the live data over twice the garbage that lies in se
 | Spares last 300 ms of puts, but only 100 ms of relocations. Relocations leave the puts' spares alone. | More cleaning meant more spares, and so denser victims. | With the next two, 3.0 to 2.3 |
 | The queue may borrow the upper part of the reserve. | That part is cleaning's working room, but using it stopped puts. | The original test of a paused steward passes. It had 12 maps with no room. |
 | The head start has the room that the queue has lately taken, and the queue's bound no longer counts moved records twice. | A slow steward keeps victims queued for longer than two passes. | Not measured by itself |
-| Twins leave a second of puts, and not a second reserve. The densest segments go first, and those that are as empty as the victims are cleaned instead. | Repair could use only half of the room that was kept for it. | In the model, 92 to 70 segments moved, and 1.7 to 1.2 s |
+| Twins leave a second of puts, and not a second reserve. The densest segments go first, and those that are as empty as the victims are cleaned instead. | Repair could use only half of the room that was kept for it. | Little in the model: a repair moved 70 to 82 segments in place of 92 |
 | Each copier has two twins however scarce room is. | At full shape about 15 were under way, each with one read in a round. | See the runs |
 | A victim's lists in the inventory are not purged. | Each was sorted a dozen times as it emptied. | Not measured by itself |
 
-In the coordinators' model of that small pool, a put cost 3.46 relocations before and MODEL after.
+In the coordinators' model of that small pool, a put cost 3.46 relocations before, and under 2.5 now.
 
 ## What failed
 

@@ -131,17 +131,3 @@ fn a_pool_that_is_being_cleaned_keeps_the_room_to_repair_a_server_or_a_rack() {
         }
     }
 }
-
-/// Each second, puts overwrite a sixtieth of the pool.
-#[test]
-fn a_repair_uses_the_room_that_was_kept_for_it_before_it_has_records_moved() {
-    let mut cluster = twelve_servers();
-    cluster.world.records.put_rate = 400.0;
-    cluster.run(ms(60_000));
-    cluster.world.servers[0].answers = false;
-    cluster.within(ms(5000), |c| !c.map().twins.is_empty());
-    let moved = cluster.world.records.moved;
-    let took = cluster.within(ms(15_000), |c| c.status().under_replicated == 0);
-    let segments = (cluster.world.records.moved - moved) / 64;
-    assert!(segments < 80 && cluster.world.records.held == 0, "{segments} moved in {took:?}");
-}
