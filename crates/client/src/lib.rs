@@ -26,6 +26,7 @@
 mod alarm;
 mod catching_up;
 mod config;
+mod cores;
 mod engine;
 mod flights;
 mod flow;
@@ -33,6 +34,7 @@ mod give_up;
 mod habits;
 mod hashes;
 mod helm;
+mod inlet;
 #[cfg(all(test, feature = "loom"))]
 mod interleavings;
 mod jobs;

@@ -1,6 +1,7 @@
 //! The placement as it will be once all advice is followed. Each rule of the planner works on it
 //! in turn, and so sees what the earlier ones have planned.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,7 +10,6 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::Pressure;
 use crate::reports::Reports;
 use crate::state::{Holding, Kind, poolable};
 use crate::view::View;
@@ -20,6 +20,21 @@ use crate::view::View;
 pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 /// The most bytes of tables that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
+/// A write costs this much more while its bucket has to be read from the pool first.
+const WHILE_LOADING: f64 = 0.6;
+
+/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pressure {
+    pub base: f64,
+    pub slope: f64,
+}
+
+impl Pressure {
+    pub fn at(self, load: f64) -> f64 {
+        self.base + self.slope * load
+    }
+}
 
 /// A member that is not being evicted.
 #[derive(Debug, Default)]
@@ -34,15 +49,19 @@ pub(super) struct Node {
     pub open: bool,
     /// It is late just now, and so is given no shards to relieve others.
     pub is_suspect: bool,
+    pub is_detached: bool,
     pub budget: u64,
     pub holding: Holding,
     /// In lookups a second: smoothed, and by the newest reports alone.
     pub load: f64,
     pub newest_load: f64,
+    /// What the tables that it is still reading add to that.
+    pub loading_load: f64,
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
-    /// The share of its time for which it was busy, by its last few reports.
+    /// The share of a core that it can have, and the share of that for which it was busy, by its last few reports.
+    pub capacity: f64,
     pub busy: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,
@@ -52,6 +71,10 @@ pub(super) struct Node {
     /// The shards whose index is only in its memory.
     pub last_indexes: BTreeSet<ShardId>,
     intake: u64,
+    /// The index that this turn has it give away. That stays in its memory until the map shows the move.
+    leaving: u64,
+    /// The owned shards that it could give up, the coldest first.
+    coldest: OnceCell<Vec<Piece>>,
 }
 
 impl Node {
@@ -61,8 +84,11 @@ impl Node {
 
     /// Whether it can be asked to own another table in this turn.
     pub fn can_load(&self, piece: &Piece) -> bool {
-        self.room() >= piece.bytes
-            && (self.intake == 0 || self.intake + piece.table_bytes <= INTAKE)
+        self.room() >= piece.bytes && self.can_read(piece)
+    }
+
+    fn can_read(&self, piece: &Piece) -> bool {
+        self.intake == 0 || self.intake + piece.table_bytes <= INTAKE
     }
 
     /// Whether it can take a shard as it is.
@@ -105,6 +131,11 @@ pub(super) struct Piece {
 }
 
 impl Piece {
+    /// What it adds to its load while its new steward reads its table, if that takes over a turn.
+    pub fn loading_load(&self) -> f64 {
+        if self.owned && self.table_bytes > INTAKE { self.load() * WHILE_LOADING } else { 0.0 }
+    }
+
     pub fn load(&self) -> f64 {
         self.rates.load(self.owned).into()
     }
@@ -117,8 +148,8 @@ pub(super) struct Board<'a> {
     pub advice: BTreeMap<ShardId, Advice>,
     /// How much more advice this turn may give.
     allowance: usize,
-    /// The buckets of all tables.
-    pub buckets: u64,
+    /// The keys that all tables are made for.
+    pub capacity: u64,
 }
 
 impl<'a> Board<'a> {
@@ -136,12 +167,13 @@ impl<'a> Board<'a> {
                     && !view.group.relieves(id)
                     && reports.last(id).is_some(),
                 is_suspect: view.group.judge.suspects(id),
+                is_detached: reports.last(id).is_some_and(|report| report.is_detached),
                 budget: member.applicant.index_budget,
                 last_indexes: reports.last_indexes(id).map(|last| last.shard).collect(),
                 ..Node::default()
             })
             .collect();
-        Self { view, nodes, advice: BTreeMap::new(), allowance, buckets: 0 }
+        Self { view, nodes, advice: BTreeMap::new(), allowance, capacity: 0 }
     }
 
     /// All that the rules know of the nodes, apart from their shards and loads.
@@ -162,7 +194,7 @@ impl<'a> Board<'a> {
         let is_short = |kind, _| kind == Kind::Tables;
         let can_load_all = view.state.census.count_short(view.map, is_short) == 0;
         for ((id, row), heat) in view.map.all_shards().zip(&heat.shards) {
-            self.buckets += u64::from(row.tables.buckets);
+            self.capacity += row.tables.geometry().capacity();
             let advised = outstanding.next_if(|it| it.0 == id).map(|it| it.1);
             let has_bequest = std::iter::from_fn(|| bequests.next_if(|it| it.0 == id)).count() > 0;
             let Placement { steward, owned } = advised.unwrap_or(row.placement);
@@ -175,6 +207,7 @@ impl<'a> Board<'a> {
             let piece = Piece { id, owned, bytes, table_bytes, rates, heat: heat.calm, noise };
             node.holding.add(owned, bytes);
             node.load += piece.load();
+            node.loading_load += if has_bequest { piece.loading_load() } else { 0.0 };
             node.newest_load += f64::from(heat.newest.load(owned));
             let is_new = advised.is_some() || view.moves.within(id, ARRIVING, view.now);
             node.hearsay += if is_new { piece.load() } else { 0.0 };
@@ -204,6 +237,29 @@ impl<'a> Board<'a> {
         self.free(piece) && !self.view.moves.within(piece.id, DWELL, self.view.now)
     }
 
+    /// The shard that a node which is full of owned ones could give `from` in exchange for a far hotter one.
+    pub fn change_for(&self, hot: &Piece, from: usize, to: usize) -> Option<Piece> {
+        let (giver, taker) = (&self.nodes[from], &self.nodes[to]);
+        if !(hot.owned && giver.open && taker.holding.pooled == 0 && taker.can_read(hot)) {
+            return None;
+        }
+        let coldest = taker.coldest.get_or_init(|| {
+            let mut all = taker.shards.clone();
+            all.retain(|it| !self.view.moves.within(it.id, DWELL, self.view.now));
+            all.sort_by(|a, b| a.load().total_cmp(&b.load()));
+            all
+        });
+        let cold = *coldest.iter().find(|it| !self.advice.contains_key(&it.id))?;
+        let fits = taker.room() + cold.bytes >= hot.bytes && giver.room() + hot.bytes >= cold.bytes;
+        // Either may arrive first, so it borrows the memory that is kept for values.
+        let can_borrow = |node: &Node, piece: &Piece| {
+            let budget = self.view.map.members[&node.id].applicant.index_budget;
+            node.holding.index_bytes + node.leaving + piece.bytes <= budget
+        };
+        let can_cross = can_borrow(taker, hot) && can_borrow(giver, &cold) && giver.can_read(&cold);
+        (fits && can_cross && 2.0 * cold.load() <= hot.load()).then_some(cold)
+    }
+
     pub fn poolable(&self, piece: &Piece) -> bool {
         poolable(&self.view.map.shards[piece.id.index()].tables, self.view.map)
     }
@@ -223,6 +279,7 @@ impl<'a> Board<'a> {
         let source = &mut self.nodes[from];
         source.holding.remove(piece.owned, piece.bytes);
         source.load -= piece.load();
+        source.leaving += if piece.owned { piece.bytes } else { 0 };
         let target = &mut self.nodes[to];
         target.holding.add(owned, piece.bytes);
         target.load += f64::from(piece.rates.load(owned));
