@@ -34,6 +34,40 @@ Greedy cleaning costs about the live data over twice the garbage that lies in se
 
 In the coordinators' model of that small pool, a put cost 3.46 relocations before, and under 2.5 now.
 
+## Timed
+
+These are release builds on an EPYC with 32 virtual CPUs. No answer was wrong, and no update ended as `UNKNOWN`.
+
+c41cfefc and 4bc048e0 ran at the same time, each on cores of its own. The virtual CPUs waited 47 to 238 s in a run.
+
+| Set-up | Figure | Before | After |
+|---|---|---|---|
+| One rack of four killed | Puts failed after the first 2 s, % | 5.2, 7.9, 0.2 | 0, 0, 0 |
+| | Auctions failed after the first 2 s, % | 22.8, 20.4, 11.7 | 1.0, 0.7, 0.2 |
+| | Puts failed in the first 2 s | 0; 9,813; 13,978 | 0; 625; 1 |
+| 6 nodes and 6 servers, 60% live, one of each killed | Relocations for a put before the kill | 1.72, 1.76, 1.90 | 0.70, 0.56, 0.44 |
+| | Updates failed | 0, 0, 0 | 0, 0, 0 |
+| | Auctions' p99 from 2 s after it, ms | 17.4, 26.9, 21.8 | 7.1, 5.6, 4.9 |
+
+Those relocations are of the first seconds of cleaning, in which the smaller head start is worth most.
+
+The next runs are of `bench auction --nodes 40 --memory-servers 12 --keys 20M --duration 13 --kill-at 4 --warm-up 2 --ageing 4 --tight-deadline`. Each lost 2.2 to 2.4 GB.
+0df215ae has only the first two changes, the twins' floor and order, and the copier's window. It ran in turn with 0.5.0.
+
+| Figure | 0.5.0 at 4M | 0df215ae at 4M | 4bc048e0 at 3.2M |
+|---|---|---|---|
+| The virtual CPUs waited, s | 12.8, 1.2, 6.7 | 1.5, 2.9, 1.3 | **135, 177, 185** |
+| Updates failed in the first 2 s | 132,551; 117,195; 28,582 | 0; 0; 0 | 609; 338; 38 |
+| Auctions late or failed in the first 2 s, % | 37, 33, 16 | 2.9, 2.7, 1.4 | 7.9, 1.6, 9.9 |
+| The same in the rest of the repair, % | 0.5, 0.4, 0 | 0.5, 0.3, 0.002 | 5.0, 2.8, 4.4 |
+| Repair from the kill, MB/s | 156, 171, 175 | 327, 322, 315 | 414, 438, 409 |
+| Repair after the wait of 3 s, MB/s | 220 to 245 | 490 to 520 | 790 to 875 |
+
+**A failure at full shape still fails auctions.** The last column had a starved host, with a p99 of 19 to 37 ms before the kill, so it does not show what the faster repair costs on a quiet one. There it made auctions fail for as long as it lasted.
+Most failures of the first 2 s came in the first half second, while cleaning was at its usual rate. We did not trace them. At 4M some auctions failed before the kill too.
+
+A relocation still takes about 1.1 µs of a steward, against a floor of 0.3. A profile had no large part: about 0.23 µs for finding and logging it, 0.22 for publishing it, 0.2 in the kernel, 0.18 for five copies, 0.11 in the inventory and 0.1 for checksums.
+
 ## What failed
 
 - **No limit on twins.** On slow links 32 of them waited for their copiers and held 16 of 126 segments, so puts stopped.
