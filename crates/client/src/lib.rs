@@ -26,6 +26,7 @@
 mod alarm;
 mod catching_up;
 mod config;
+mod cores;
 mod engine;
 mod flights;
 mod flow;

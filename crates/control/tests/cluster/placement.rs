@@ -342,6 +342,29 @@ fn unequal_nodes_settle_and_stay() {
 }
 
 #[test]
+fn nodes_whose_programs_fill_their_cores_give_shards_to_those_with_cores_to_spare() {
+    let mut cluster = read_directly(&shape(), 0.5);
+    cluster.nodes[..5].iter_mut().for_each(|node| node.taken = 0.45);
+    cluster.run(ms(2000));
+    let demand = |c: &Cluster, it: &Node| c.world.traffic.demand_on(it.id.unwrap(), c.map(), 1.0);
+    for node in &cluster.nodes {
+        assert!(demand(&cluster, node) / (1.0 - node.taken) < 0.75, "{}", demand(&cluster, node));
+    }
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
+fn hot_shards_are_exchanged_for_cold_ones_when_no_node_has_room_for_more() {
+    let mut cluster = loaded(&Shape { shards: 1000, index_budget: 117 * TABLE, ..shape() }, 5e6);
+    // Values then take a seventh of the memory.
+    cluster.world.traffic.cached = 0.3;
+    cluster.run(ms(3000));
+    let spell = cluster.spell(&[0, 1]);
+    assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.2, "{spell:?}");
+    assert_eq!((spell.late_moves, cluster.status().shards_pooled), (0, 0));
+}
+
+#[test]
 fn speeds_that_wander_are_not_chased() {
     for hosts in [Hosts::SHARED, Hosts::UNEVEN] {
         let mut cluster = loaded(&shape(), 5e6);
@@ -456,6 +479,20 @@ fn an_overloaded_node_is_relieved_however_large_its_tables_are() {
         assert!(spell.imbalance[0] * 0.55 > 0.9 && spell.imbalance[2] * 0.55 < 0.8, "{spell:?}");
         assert!(spell.moves <= 6, "{spell:?}");
     }
+}
+
+#[test]
+fn a_node_that_still_reads_large_tables_is_given_no_more_than_it_has_time_for() {
+    let moves = [false, true].map(|loads_nothing| {
+        let shape = Shape { shards: 80, buckets: 100 << 12, segments_per_server: 2000, ..shape() };
+        let mut cluster = Cluster::formed(&shape);
+        cluster.steady(5e6, 0.6);
+        cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = loads_nothing);
+        cluster.nodes[2..].iter_mut().for_each(|node| node.taken = 0.35);
+        cluster.run(ms(5000));
+        cluster.status().moves
+    });
+    assert!((1..moves[0]).contains(&moves[1]), "{moves:?}");
 }
 
 #[test]
