@@ -53,7 +53,15 @@ Its first version let two lookups overlap, and had not ended after 200 s. Lookup
 
 ## Results
 
-In the case above, on 8 cores of a busy host and with a development build, 1.1% of the auctions failed in the 6 s after the expiry, against 0.4% before it. Of the lookups, 1,679 went to a steward.
+The case above ran three times, on 8 cores of a very busy host and with a development build.
+
+| Auctions that failed before the expiry | In the 6 s after it | Lookups that went to a steward |
+|---|---|---|
+| 0.4% | 1.1% | 1,679 |
+| 1.2% | 0.4% | 804 |
+| 0.0% | 0.8% | 1,499 |
+
+In each run one second of 20 had over 2% of failures.
 
 The simulator's scripts are in `tools/sim/tests/simulate/expiry.rs`. With the reader's own clock, the first run with skewed clocks brings ten keys back.
 Without step 2, no history had shown a wrong answer after 45 s of runs, since a `PERSIST` must fall into a few milliseconds. So the simulator also checks after each turn that no steward has an unpublished change from before the final time. That fails in the fifth run.

@@ -67,12 +67,20 @@ Overflow buckets of four cells would save 256 more, which is by estimate 12 for 
 
 ## Results
 
-These are single runs of development builds on 8 cores of a busy host: 3 bidders, 2 servers, 2M keys and 600,000 lookups a second for 5 s. The bytes include the updates that a bidder stewards.
+These runs had development builds on 8 cores of a very busy host, with 3 bidders, 2 servers and 2M keys, for 4 or 5 s. The bytes include the updates and the cleaning that a bidder stewards.
 
-| Workload | Bytes for each lookup, before | After |
-|---|---|---|
-| `auction` | 494 | 396 |
-| `tiny-values` | 313 | 190 |
+| Workload | Lookups a second | Bytes for each lookup, before | After | Batches with over two rounds in per cent, before | After |
+|---|---|---|---|---|---|
+| `auction` | 600,000 | 494 | 396 | 1.5 | 9.7 |
+| `auction` | 400,000 | 474, 467 | 360, 358 | 6.3, 1.9 | 6.6, 4.6 |
+| `tiny-values` | 600,000 | 313 | 190 | 4.5 | 4.7 |
+| `tiny-values` | 400,000 | | 239 | | 14.3 |
+
+The cleaner was at work in the last run, and not in the one with 190. Its reads probably explain the difference.
+
+The last two columns settle nothing. Those batches took four to eight rounds on average, so the host's pauses made most of them, and a spill adds only one round.
+Of three pairs on a quiet host only the first pair's figures were kept, by a mistake in the script. They had 13.5% before and 5.5% after, for `tiny-values` at 1.5M on 4 + 2.
+The evidence that no more keys spill is thus the simulation above, and a unit test of the index. The gain at the pool slice was not measured.
 
 ## The cost
 
