@@ -61,7 +61,17 @@ A caller runs its node on its own thread until that thread never sleeps, so a no
 Each rate also had a shift and its moves within 4 s. In one timeline, the 100 ms with 55 moves had a p99 of 5.9 ms after 1.3.
 
 **The finished planner has not been timed on a quiet machine.** With the detached reader, on a busy one, it filled the nodes with two cores to their budgets within a run of 5 s, and they stayed under half busy up to 3M.
-Both policies' p99 then swung between 5 ms and failure with the host, which compares nothing. `tight-memory` and the cloud network were not run again.
+Both policies' p99 then swung between 5 ms and failure with the host, which compares nothing.
+
+That machine also gave these two pairs of runs, of a debug build on 12 cores with 6 s each.
+
+| Workload | Static: the auctions' p99 in ms | Planner | Its moves |
+|---|---|---|---|
+| `clustered` on the cloud network, 4 + 3 at 0.4M | 68, 78 | 70, 65 | 0, 0 |
+| `tight-memory`, 4 + 2 at 0.6M | 16, 61 | 93, 246, and 0.2% failed in the second | 2, 0 |
+
+On the cloud network no queue is as long as a round trip, so the planner rightly moves nothing. On `tight-memory` it was worse both times, though the host's load rose meanwhile. It made next to no moves there,
+so we suspect the cost of owning and pooling up to a fifth of the shards at each shift. That was not traced.
 
 ## How long a move holds writes
 
