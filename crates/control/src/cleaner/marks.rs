@@ -11,14 +11,15 @@ use crate::view::View;
 /// The headroom is to last clients this long, which is about what a failover takes to free anything again.
 const LEAD_SECONDS: f64 = 1.0;
 /// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
-const LEAD_SHARES: (f64, f64) = (1.0 / 100.0, 1.0 / 8.0);
-/// The least share while room is needed for repair, which keeps [a part](REPAIR_SHARE) of the pool free.
-const REPAIR_LEAD_SHARE: f64 = 1.0 / 20.0;
-/// The most of the spare room that is kept free for a failover, and for the repair after it. What is kept free makes
-/// victims denser, and a repair can also make its room as it goes.
-const CUSHION_SHARES: (f64, f64) = (1.0 / 2.0, 1.0 / 3.0);
+const LEAD_SHARES: [f64; 2] = [1.0 / 100.0, 1.0 / 8.0];
+/// The most of the garbage that is kept free. That makes victims denser, and costs about half as many relocations again.
+pub(super) const FREE_SHARE: f64 = 0.3;
+/// While segments are no fuller than this, cleaning moves a record for every third put at most, and any room may be free.
+const SPARSE: f64 = 0.55;
 /// From when it is queued, a victim takes about so many passes to be free.
 const QUEUED_PASSES: f64 = 2.0;
+/// What is remembered of the queue's length from one sample to the next. Half is gone in about 2 s.
+const QUEUE_MEMORY: f64 = 0.92;
 /// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
 /// ahead of one that has stopped.
 const MOVED_SHARE: f64 = 0.5;
@@ -39,15 +40,18 @@ pub(super) struct Demand {
     pub rate: f64,
     /// The records that those are.
     pub records: f64,
+    /// The most victims that have lately been in the queue.
+    longest_queue: f64,
 }
 
 impl Demand {
     pub fn new(view: View) -> Self {
-        Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0 }
+        Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0, longest_queue: 0.0 }
     }
 
     pub fn sample(&mut self, view: View, totals: &Counters) {
         let (at, before) = self.sampled;
+        self.longest_queue = self.longest_queue.max(view.state.victims.len() as f64);
         if view.awake - at >= SAMPLE {
             let stored = [totals.stored_bytes, totals.records.saturating_sub(totals.relocations)];
             self.sampled = (view.awake, stored);
@@ -59,12 +63,15 @@ impl Demand {
             self.rate =
                 follow(self.rate, bytes / f64::from(view.map.settings.segment_bytes.max(1)));
             self.records = follow(self.records, records);
+            self.longest_queue *= QUEUE_MEMORY;
         }
     }
 
-    /// The room that is filled while a victim of this density waits in the queue.
+    /// The room that is filled while a victim of this density waits in the queue. A slow steward makes that longer.
     pub fn queued(&self, cleaning: Cleaning, density: f64) -> f64 {
-        self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES
+        let usual =
+            self.rate / (1.0 - density) * cleaning.usual_pass().as_secs_f64() * QUEUED_PASSES;
+        usual.min(self.rate * LEAD_SECONDS).max(self.longest_queue)
     }
 
     /// For how many milliseconds the headroom lasts, if this share of each victim has to be moved.
@@ -92,48 +99,50 @@ pub(super) struct Marks {
 }
 
 /// What the marks depend on beside the supply and the demand.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outlook {
-    /// The segments above the reserve that the live data does not need.
-    pub spare: u64,
-    /// The share of the pool that one failure may take.
-    pub at_risk: f64,
-    pub repair: bool,
+    /// The segments above the reserve that are live, and that are dead or free.
+    pub live: f64,
+    pub garbage: f64,
+    /// The share of the pool that one failure may take, unless a repair is using the room for that.
+    pub at_risk: Option<f64>,
     /// The room that the queue takes at any time.
     pub queued: f64,
+    /// The room that its relocations have taken so far.
+    pub moved: f64,
 }
 
 impl Marks {
     pub fn new(
         supply: Supply,
         demand: &Demand,
-        Outlook { spare, at_risk, repair, queued }: Outlook,
+        Outlook { live, garbage, at_risk, queued, moved }: Outlook,
     ) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
-        let least = capacity * if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
-        let most = capacity * LEAD_SHARES.1;
+        let [least, most] = LEAD_SHARES.map(|share| share * capacity);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
-        let ahead = lead + queued.min(lead);
         // A failure takes its share of the reserve, and stewards replace their open segments. That is much of a small pool.
-        let for_failover =
-            (reserve + demand.rate * LEAD_SECONDS).min(most).min(spare as f64 * CUSHION_SHARES.0);
-        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than
-        // before. Repair uses that up.
-        let for_repair = (capacity * at_risk).min(spare as f64 * CUSHION_SHARES.1);
-        let cushion = if repair { 0.0 } else { for_failover.max(for_repair) };
+        let for_failover = (reserve + demand.rate * LEAD_SECONDS).min(most);
+        // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
+        // The repair leaves only what it takes for each steward to open a segment.
+        let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover.max(capacity * share));
+        let floor = lead.max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
+        let affordable = (garbage * FREE_SHARE).max(garbage + live - live / SPARSE);
+        let head_start = cushion.max(lead + queued.min(most)).min(affordable);
+        // Whatever it costs, puts need their lead beside the queue's room, and twins some room above their floor.
+        let needed = lead.max(if at_risk.is_none() { floor + reserve / 8.0 } else { 0.0 });
+        let head_start = head_start.max(needed + queued.min(lead));
         // A victim gives back more than it takes, so any may have the last free segment. Even with
         // nothing to allocate, the members' open segments have some room.
         let least = if free > 0.0 { (free.min(deep) / 4.0).max(1.0) } else { 0.25 };
         let room = ((free.min(reserve) - deep) / 2.0).max(least);
-        let [budget, repair_budget] =
-            [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
-        let for_puts = (demand.rate * LEAD_SECONDS).max(reserve);
-        let floor = reserve + for_puts.min(capacity / REPAIR_SHARE as f64).max(1.0);
+        let [budget, repair_budget] = [MOVED_SHARE, REPAIRED_SHARE]
+            .map(|share| ((headroom + moved).min(most) * share).max(room));
         let pace = demand.rate * (HASTE.1 - (HASTE.1 - HASTE.0) * (headroom / lead).min(1.0));
         let batch = lead.min(headroom.max(reserve - deep)).max(1.0);
-        let low = reserve + ahead.max(cushion);
+        let (floor, low) = (reserve + floor, reserve + head_start);
         Self { free: supply.soon_free as f64, floor, low, pace, batch, budget, repair_budget }
     }
 }

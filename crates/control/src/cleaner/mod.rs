@@ -139,9 +139,7 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
         let (supply, globals) = (view.state.supply(), view.map.globals);
-        let outlook =
-            Outlook { spare: self.spare(supply, view), at_risk: 0.0, repair: true, queued: 0.0 };
-        let marks = Marks::new(supply, &self.demand, outlook);
+        let marks = Marks::new(supply, &self.demand, Outlook::default());
         let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
         let owed = self.owed();
         // Without garbage to make up for it, what twins take would stop puts for good.
@@ -266,7 +264,11 @@ impl Cleaner {
 
     fn space(&mut self, supply: Supply, view: View, servers: &ServerWatch) -> Space {
         // Puts must not take the space that the queue still needs.
-        let roomy = supply.free > supply.reserve
+        let backlog = &self.supervisor.backlog;
+        let is_repaid = view.map.globals.space.has_room()
+            && !view.state.lacks_reserve(supply)
+            && supply.soon_free as f64 + backlog.frees - backlog.unmoved > supply.reserve as f64;
+        let roomy = (supply.free > supply.reserve || is_repaid)
             && supply.soon_free > (supply.reserve + supply.deep) / 2 + self.owed();
         if roomy && !self.repair_needs_the_rest(supply, view) {
             (self.shortage, self.planned.promised) = (None, None);
