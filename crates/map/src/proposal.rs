@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId,
 };
+use hotshard_format::table::Layout;
 use hotshard_format::time::UnixMillis;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,7 @@ pub enum Proposal {
         shard: ShardId,
         epoch: Epoch,
         buckets: u32,
+        layout: Layout,
     },
     /// Of the shards that the member had in the map `as_of`, no table points at these victims of that map, or
     /// ever will again. It says nothing of a shard that came later, or of a segment that was queued again.
@@ -161,6 +163,10 @@ pub enum Proposal {
     },
     /// Raises the time that has [passed](crate::Passed) for every node, unless the last raise is not settled.
     Passed(UnixMillis),
+    /// The member has published every change that it judged before it had the time that passed in this version.
+    Judged {
+        raised: MapVersion,
+    },
     /// A record or slot is damaged, and its other replica is on this server. If that is down, it is marked.
     Needed {
         server: ServerId,

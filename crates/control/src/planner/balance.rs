@@ -1,7 +1,7 @@
 //! Moves hot shards from pressed nodes to idle ones.
 //!
 //! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed
-//! unless the node has no time left.
+//! unless the node has no time left, or its program leaves it too little of a core.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use hotshard_format::ids::Incarnation;
 
 use super::TURN;
 use super::board::{Board, DWELL, Node, Piece};
-use super::pressure::{Gauge, work};
+use super::pressure::{Gauge, SATURATED};
 use super::ration::Ration;
 
 /// Balancing starts when a node's pressure stays above the mean by a margin, and then goes on down to
@@ -41,6 +41,8 @@ const EVIDENCE_WITHOUT_HEAT: f64 = 0.015;
 /// times the jitter more. Real nodes have 1.1 with a hot set, and mostly under 0.4 in a bulk load.
 const SKEW: f64 = 0.2;
 const SKEW_JITTERS: f64 = 2.0;
+/// Its load must also be this many times the mean.
+const MORE: f64 = 2.0 * EVEN - 1.0;
 /// With fewer shards than this, each has many of the hot keys, and they differ too little to tell.
 const FEW_SHARDS: usize = 16;
 
@@ -57,6 +59,8 @@ const MEMBER_SECONDS: f64 = 10e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
 /// A node that is busy for this share of its time has none left.
 const FULL: f64 = 0.9;
+/// A node is cramped if it has under this share of another's capacity.
+const CRAMPED: f64 = 0.8;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -66,7 +70,7 @@ pub(super) struct Balancer {
     /// busy, and the moves themselves change every node's load.
     par: f64,
     jitter: f64,
-    /// Whether a hot set or a swamped node started it.
+    /// Whether a hot set started it, or a node that is swamped or cramped.
     is_urgent: bool,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
@@ -99,13 +103,20 @@ fn is_hot(node: &Node, gauge: &Gauge) -> bool {
         ..FEW_SHARDS => gauge.is_steady(),
         _ => node.skew() > SKEW + SKEW_JITTERS * gauge.jitter,
     };
-    work(node.newest_load / gauge.node_load) > EVEN && has_heat()
+    node.newest_load > MORE * gauge.node_load && has_heat()
 }
 
 /// Whether a node has no time left for live traffic that the others carry with ease. Callers that wait for their
 /// answers, as those of a bulk load do, make whichever node is slowest look so.
 fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
     node.busy >= FULL && gauge.is_live && gauge.has_been_steady() && !gauge.is_saturated()
+}
+
+/// Whether a node's own program leaves it far less of a core than another has. Unlike its speed, that is no guess.
+fn is_cramped(node: &Node, board: &Board, gauge: &Gauge) -> bool {
+    let has_more =
+        |it: &Node| it.open && it.capacity * CRAMPED > node.capacity && it.busy < SATURATED;
+    gauge.is_live && board.nodes.iter().any(has_more)
 }
 
 /// The mean length of the queue at a node that is this busy, as in M/M/1, and its slope. Beyond [`FULL`] it goes on
@@ -121,10 +132,13 @@ fn queue(busy: f64) -> (f64, f64) {
 ///
 /// Moved work is no less work, so all the gain is that it waits in a shorter queue. That comes at once, however long the
 /// table takes to load. The move's own work joins the taker's queue.
-fn pays(piece: &Piece, giver: [f64; 2], taker: [f64; 2], members: usize) -> bool {
+fn pays(pieces: [Option<&Piece>; 2], giver: [f64; 2], taker: [f64; 2], members: usize) -> bool {
     let growth = |[before, after]: [f64; 2]| queue(after).0 - queue(before).0;
-    let bytes = if piece.owned { piece.table_bytes as f64 } else { 0.0 };
-    let work = MOVE_SECONDS + MEMBER_SECONDS * members as f64 + bytes / CPU_BYTES_PER_SECOND;
+    let work = |piece: &Piece| {
+        let bytes = if piece.owned { piece.table_bytes as f64 } else { 0.0 };
+        MOVE_SECONDS + MEMBER_SECONDS * members as f64 + bytes / CPU_BYTES_PER_SECOND
+    };
+    let work: f64 = pieces.into_iter().flatten().map(work).sum();
     -(growth(giver) + growth(taker)) * DWELL.as_secs_f64() > work * queue(taker[1]).1
 }
 
@@ -146,10 +160,14 @@ impl Balancer {
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
             let stands_out = node.newest_load
                 >= STANDS_OUT * (1.0 + DEVIATIONS * gauge.jitter) * gauge.node_load;
+            let is_cramped = is_cramped(node, board, gauge);
             let added = match excess > 0.0 && is_hot(node, gauge) {
-                is_hot if gauge.is_saturated() && !(is_hot && stands_out) => -EVIDENCE,
+                is_hot if gauge.is_saturated() && !(is_hot && stands_out || is_cramped) => {
+                    -EVIDENCE
+                }
                 true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
                 true => excess.min(EVIDENCE_IN_TURN),
+                false if is_cramped => excess.min(EVIDENCE_IN_TURN / 4.0),
                 // Whether that is worth any moves is for the judge to say.
                 false if node.is_suspect => -EVIDENCE,
                 false => excess.min(EVIDENCE_WITHOUT_HEAT),
@@ -163,9 +181,9 @@ impl Balancer {
         let is_proven =
             |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
         let proven = board.nodes.iter().filter(is_proven);
-        if let Some(is_urgent) =
-            proven.map(|node| is_hot(node, gauge) || is_swamped(node, gauge)).max()
-        {
+        let is_urgent =
+            |node| is_hot(node, gauge) || is_swamped(node, gauge) || is_cramped(node, board, gauge);
+        if let Some(is_urgent) = proven.map(is_urgent).max() {
             self.is_urgent = is_urgent;
             self.evidence.clear();
             if self.turns_left == 0 {
@@ -199,43 +217,55 @@ impl Balancer {
             let most = sources.iter_mut().max_by(|a, b| pressure(a.0).total_cmp(&pressure(b.0)));
             let Some((from, pieces)) = most else { return };
             let piece = pieces.pop().expect("sources with no shards were dropped");
-            if let Some(to) = target(board, *from, &piece, gauge) {
-                if !self.is_urgent && !ration.take(board.view) {
+            if let Some((to, change)) = target(board, *from, &piece, gauge) {
+                if !self.is_urgent
+                    && !change.iter().chain([&piece]).all(|_| ration.take(board.view))
+                {
                     return;
                 }
                 board.place(&piece, *from, to, piece.owned);
+                change.iter().for_each(|cold| board.place(cold, to, *from, true));
                 self.relieved.insert(board.nodes[*from].id);
             }
         }
     }
 }
 
-/// Where a shard should go, if anywhere. A move must not just carry the problem to another node.
-fn target(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Option<usize> {
-    let source = &board.nodes[from];
-    let (before, left) = (source.pressure_with(0.0), source.pressure_with(-piece.load()));
+/// Where a shard should go, if anywhere, and which comes back if that node has no room. A move must not just carry the
+/// problem to another node, even for the time that its table takes to load.
+fn target(
+    board: &Board,
+    from: usize,
+    piece: &Piece,
+    gauge: &Gauge,
+) -> Option<(usize, Option<Piece>)> {
     if gauge.is_slight(piece) || !board.movable(piece) {
         return None;
     }
-    let most = left.max(EVEN).max(before - margin(gauge));
+    let source = &board.nodes[from];
+    let before = source.pressure_with(0.0);
     // One that has just turned slow still has the pressure of a fast one.
     let is_well = |node: &Node| !node.is_suspect && (node.busy < FULL || gauge.is_saturated());
     let busy = |pressures: [f64; 2]| pressures.map(|it| it * gauge.busy);
     let offer = |to: usize| {
-        let taker = &board.nodes[to];
-        let after = taker.pressure_with(piece.load());
-        // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
-        let gains = after <= most
-            && taker.can_take(piece)
-            && is_well(taker)
-            && pays(
-                piece,
-                busy([before, left]),
-                busy([taker.pressure_with(0.0), after]),
-                board.nodes.len(),
-            );
-        gains.then(|| (to, taker.pressure_with(piece.load() + DOUBT * taker.hearsay)))
+        let taker = Some(&board.nodes[to]).filter(|it| is_well(it))?;
+        let change = match taker.can_take(piece) {
+            true => None,
+            false if gauge.is_weighty(piece) => Some(board.change_for(piece, from, to)?),
+            false => return None,
+        };
+        let added = piece.load() - change.map_or(0.0, |it| it.load());
+        let (left, after) = (source.pressure_with(-added), taker.pressure_with(added));
+        let (giver, taking) = (busy([before, left]), busy([taker.pressure_with(0.0), after]));
+        let loading = taker.pressure_with(added + taker.loading_load + piece.loading_load());
+        // The taker may end up the more pressed if that is a clear gain, since it can shed small shards. Two that are
+        // about as pressed gain too little by cold ones.
+        let level = if gauge.is_weighty(piece) { left.max(EVEN) } else { EVEN };
+        let gains = after <= level.max(before - margin(gauge))
+            && (loading <= after || loading * gauge.busy < FULL.max(giver[0]))
+            && pays([Some(piece), change.as_ref()], giver, taking, board.nodes.len());
+        gains.then(|| ((to, change), taker.pressure_with(added + DOUBT * taker.hearsay)))
     };
     let offers = board.open().filter(|to| *to != from).filter_map(offer);
-    offers.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(to, _)| to)
+    offers.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
 }

@@ -23,10 +23,9 @@ use copiers::Copiers;
 /// A server that is merely down may come back with its replicas, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 
-/// If twins took all room as soon as it is free, copying would come in bursts, and cleaning would
-/// have to hurry. So one is under way for this many blocks that they may take, and at least a few.
+/// A twin that waits for its copier holds room that cleaning could use. So beyond the few that keep each copier
+/// busy, one is under way for this many blocks that they may take.
 const BLOCKS_FOR_TWIN: u64 = 8;
-const FEW_TWINS: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Repairer {
@@ -62,9 +61,8 @@ impl Repairer {
                 *has_room.entry(beside.server).or_insert_with(look)
             })
         });
-        let vacancies = self.copiers.vacancies(view, reports).into_iter();
-        let wanted = most_twins(view.state.supply(), least).saturating_sub(view.map.twins.len());
-        let vacancies = vacancies.take(wanted);
+        let most = most_twins(view.state.supply(), least);
+        let vacancies = self.copiers.vacancies(most, view, reports).into_iter();
         let orders = Vec::from_iter(vacancies.zip(segments).map(|(copier, id)| (id, copier)));
         steps.extend((!orders.is_empty()).then_some(Step::BeginTwins { orders, least }));
     }
@@ -84,7 +82,7 @@ fn kept_in_sites(view: View) -> impl Iterator<Item = SegmentId> {
 fn most_twins(supply: Supply, least: u64) -> usize {
     let unpaired = supply.surplus.map_or(0, |(_, blocks)| blocks);
     let blocks = 2 * supply.free.saturating_sub(least) + unpaired;
-    FEW_TWINS.max((blocks / BLOCKS_FOR_TWIN) as usize)
+    (blocks / BLOCKS_FOR_TWIN) as usize
 }
 
 /// Where the segments lie that repair has yet to do and can read, with how many they are.

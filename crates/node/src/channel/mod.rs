@@ -40,4 +40,3 @@ pub mod read_leases;
 pub mod scheduler;
 pub mod session;
 mod transit;
-pub mod window;

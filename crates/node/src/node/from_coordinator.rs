@@ -110,7 +110,8 @@ impl Node {
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
         self.reader.follow(&self.ctx.map, &touched.shards);
-        self.mirror.follow_passed(self.ctx.map.passed.time);
+        self.ctx.wall.0 = self.ctx.wall.0.max(self.ctx.map.passed_here());
+        self.mirror.follow_passed(self.ctx.map.passed_here());
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {
             return self.end_life();
@@ -122,6 +123,7 @@ impl Node {
             touched = Touched::everything(&self.ctx.map);
         }
         let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
+        steward.follow_passed(ctx);
         ctx.pool.follow(&ctx.map, ctx.now, &mut self.links);
         let gone = ctx.peers.follow(&ctx.map, ctx.now, &mut self.links);
         if !touched.shards.is_empty() {

@@ -7,6 +7,7 @@ mod credit;
 mod cuts;
 mod damaged_logs;
 mod detached;
+mod expiry;
 mod failover;
 mod feed;
 mod floors;

@@ -47,6 +47,8 @@ pub struct Node {
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
     drift: f64,
+    /// The share of its only core that the rest of its program takes.
+    pub taken: f64,
     /// What its links add to each round trip.
     pub delay: Duration,
     strain: Strain,
@@ -277,7 +279,8 @@ impl Node {
         let last_indexes = last
             .map(|(shard, _)| LastIndex { shard, has_open_writes: self.has_open_writes })
             .collect();
-        Report { counters: self.steward.counters, last_indexes, ..report }
+        let taken_micros = (self.taken * report.micros as f64) as u64;
+        Report { counters: self.steward.counters, last_indexes, taken_micros, ..report }
     }
 
     /// Writes its twins one after another.

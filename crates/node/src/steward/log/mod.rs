@@ -152,7 +152,12 @@ impl Log {
     /// Whether the pool's links have as much of the log as they hold.
     #[inline]
     pub fn is_crowded(&self) -> bool {
-        self.in_flight + self.open.length() >= self.window.size().max(LEAST_WINDOW)
+        self.in_flight + self.open.length() >= self.window()
+    }
+
+    #[inline]
+    pub fn window(&self) -> usize {
+        self.window.size().max(LEAST_WINDOW)
     }
 
     /// Whether a change of this size may be logged. If not, it asks for a segment with that much room.
@@ -172,6 +177,18 @@ impl Log {
     /// The first batch that still takes records.
     pub fn open_number(&self) -> BatchNumber {
         BatchNumber(self.finished.0 + self.closed.len() as u64)
+    }
+
+    /// Whether all changes in the batches before this one are published.
+    pub fn has_published(&self, end: BatchNumber) -> bool {
+        let closed = self.closed.iter().map(|it| it.unpublished);
+        let all = closed.chain(self.open.changes().map(|it| it.list.len()));
+        all.take(end.0.saturating_sub(self.finished.0) as usize).all(|count| count == 0)
+    }
+
+    /// The first batch that has no change yet.
+    pub fn unused_number(&self) -> BatchNumber {
+        BatchNumber(self.open_number().0 + self.open.lengths().count() as u64)
     }
 
     #[inline]
