@@ -1,10 +1,10 @@
 //! A batch that is used again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hotshard_client::{Answer, Lookups, Store};
+use hotshard_client::{Answer, Config, Done, Job, Lookups, Store};
 
-use crate::support::{Local, eventually};
+use crate::support::{Local, PATIENCE, eventually};
 
 const KEYS: usize = 200;
 
@@ -61,4 +61,34 @@ fn an_allowance_counts_values_and_not_their_ids() {
         counters.lookups_direct + counters.lookups_owner + counters.lookups_local >= 1000
     });
     assert!((0..batch.len()).all(|at| batch.content(at).is_ok()));
+}
+
+#[test]
+fn a_loop_that_drives_rests_with_its_node_and_gets_every_answer() {
+    let local = Local::start();
+    let mut config = Config::new(local.cluster.manifest().coordinators());
+    config.tuning.gather = Duration::from_millis(5);
+    let store = Store::join(config).unwrap();
+    fill(&store, "value");
+    let (mut pipeline, mut ended, mut batch) = (store.pipeline(|| ()), Vec::new(), Lookups::new());
+    batch.push_all(["1", "2"].iter()).unwrap();
+    assert!(!pipeline.rest());
+    let (began, mut sent, mut rests) = (Instant::now(), 0, 0);
+    while rests < 20 || ended.len() < sent {
+        assert!(began.elapsed() < PATIENCE, "{rests} rests, and {} of {sent} ended", ended.len());
+        for _ in (0..1 + sent % 7).filter(|_| rests < 20) {
+            pipeline.submit(sent as u64, Job::Lookups(batch.clone()), Duration::from_secs(2));
+            sent += 1;
+        }
+        pipeline.drive(Duration::ZERO);
+        pipeline.drain(&mut ended);
+        rests += usize::from(pipeline.rest());
+    }
+    let expected = Answer::Value { value: b"value", expires: None };
+    for (_, done) in ended {
+        let Done::Lookups(batch) = done else { panic!("{done:?}") };
+        assert!(complete(&store, batch).answers().all(|answer| answer == expected));
+    }
+    pipeline.arm();
+    assert!(!pipeline.rest());
 }
