@@ -15,8 +15,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::engine::Engine;
 use crate::habits::Threads;
+use crate::inlet::Inlet;
 use crate::mailbox::Mailbox;
-use crate::shared::Inlet;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
 pub(crate) const STANDBY: Duration = Duration::from_millis(2);
@@ -113,6 +113,15 @@ impl Helm {
             share_one_core: self.has_one_core,
             caller_yields: nice() > self.nice,
         }
+    }
+
+    /// Rests in the place of an engine that this thread drives, and takes no turn. Returns false if that has work
+    /// after all, or another thread has it.
+    pub fn rest(&self, span: Duration) -> bool {
+        let Some(_engine) = self.engine.try_lock() else { return false };
+        self.inlet.rest(span);
+        self.inlet.end_rest();
+        !self.inlet.has_rung()
     }
 
     /// Runs one step on this thread, if it gets the engine within `patience`. While `mailbox` is empty, the

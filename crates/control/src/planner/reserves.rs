@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_map::INDEX_BYTES_PER_BUCKET;
+use hotshard_format::table::Geometry;
+use hotshard_map::INDEX_BYTES_PER_KEY;
 
 use super::board::{Board, DWELL};
 use super::pressure::{Gauge, busy_share, mean};
@@ -80,7 +81,7 @@ impl Reserves {
         let view = board.view;
         let stays = |id| view.group.has(id) || view.group.steps_aside(id);
         let is_whole = view.state.holdings().all(|(id, _)| stays(id));
-        let reserves = self.list_for(view, board.buckets * INDEX_BYTES_PER_BUCKET);
+        let reserves = self.list_for(view, board.capacity * INDEX_BYTES_PER_KEY);
         self.released.retain(|id| reserves.contains(id) && view.state.holding(*id).shards() > 0);
         for node in &mut board.nodes {
             let is_withheld = reserves.contains(&node.id) || !is_whole && !node.draining;
@@ -98,7 +99,7 @@ impl Reserves {
 
     /// Notes whether the stewards need help, or fewer would do. A bulk load keeps any number of them busy.
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
-        let (view, index_bytes) = (board.view, board.buckets * INDEX_BYTES_PER_BUCKET);
+        let (view, index_bytes) = (board.view, board.capacity * INDEX_BYTES_PER_KEY);
         let reserves = self.list_for(view, index_bytes);
         let serving = board.serving().map(|at| &board.nodes[at]);
         let mut stewards = Vec::from_iter(serving.filter(|it| !self.released.contains(&it.id)));
@@ -158,7 +159,9 @@ fn index_bytes(view: View) -> u64 {
     match view.state.formed() {
         true => view.map.shards.iter().map(|row| row.tables.index_bytes()).sum(),
         false => {
-            u64::from(settings.shards) * u64::from(settings.first_buckets) * INDEX_BYTES_PER_BUCKET
+            u64::from(settings.shards)
+                * Geometry::wide(settings.first_buckets).capacity()
+                * INDEX_BYTES_PER_KEY
         }
     }
 }

@@ -8,6 +8,7 @@
 //! a restore. Its members are dead, and their logs have yet to be recovered.
 
 use ciborium::Value;
+use hotshard_format::table::Layout;
 use hotshard_map::{Cleaning, ClusterVersion};
 
 use super::State;
@@ -28,6 +29,13 @@ fn modernised(body: &[u8]) -> Result<Value, String> {
 fn modernise(state: &mut Value) {
     remove(state, "turned_owned");
     insert(state, "checksum", &0u64);
+    // Any steward's tail may have a change that was judged before the time that has passed.
+    let mut stewards = Vec::new();
+    edit(state, "holdings.*", &mut |all, _| stewards.extend(all.iter().map(|it| it.0.clone())));
+    insert(state, "judging", &stewards);
+    for path in ["map.passed.final_time", "map.passed.forgotten"] {
+        insert(state, path, &0u64);
+    }
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
     insert(state, "map.members.*.applicant.redis_address", &None::<String>);
@@ -43,6 +51,7 @@ fn modernise(state: &mut Value) {
     for tables in ["tables", "draft"] {
         remove(state, &format!("map.shards.*.{tables}.is_accepted"));
         remove(state, &format!("map.shards.*.{tables}.is_doubted"));
+        insert(state, &format!("map.shards.*.{tables}.layout"), &Layout::Wide);
     }
 }
 

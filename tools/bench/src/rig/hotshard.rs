@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use hotshard_cluster::{COORDINATORS, Role, Spec};
 use hotshard_control::Config;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::table::KEYS_PER_BUCKET;
+use hotshard_format::table::Geometry;
 use serde_json::json;
 
 use super::cores::{Cores, Load};
@@ -67,7 +67,7 @@ pub fn spec(
     Config { shards: spec.shards, segment_bytes: spec.segment_bytes, ..Config::default() }
         .check()?;
     let keys_for =
-        |table| table / BUCKET_BYTES * u64::from(KEYS_PER_BUCKET) * u64::from(spec.shards);
+        |table| table / BUCKET_BYTES * Geometry::wide(1).capacity() * u64::from(spec.shards);
     spec.expected_keys = Some(wishes.table_bytes.map_or(dataset.keys.into(), keys_for));
     let pool = sizes::pool(dataset, stewards, shape.segment_size);
     spec.memory = shape.memory.unwrap_or((pool / u64::from(shape.memory_servers)) >> 20 << 20);
@@ -183,6 +183,7 @@ pub fn describe(spec: &Spec, args: &Bench, dataset: &Dataset, conditions: &mut C
         ("shards", json!(spec.shards)),
         ("segment_size", json!(spec.segment_bytes)),
         ("policy", json!(args.shape.policy)),
+        ("least_changes", json!(args.access.least_changes)),
         ("no_copies", json!(args.access.no_copies)),
         ("unbatched_invalidations", json!(args.access.unbatched_invalidations)),
     ];
