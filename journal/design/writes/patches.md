@@ -48,7 +48,7 @@ It is also folded when base and patch would take a quarter more than the hash, s
 
 ## What it gained
 
-Each row is a dev build on 8 cores of a busy Xeon VM, with four nodes and four servers on links of 400 MB/s. The first two have 40,000 small puts a second beside the hashes, which log 15 MB/s.
+Each row is a dev build on 8 cores of a busy Xeon VM, with four nodes and four servers on links of 400 MB/s. The first two have 40,000 small puts a second beside the hashes, which log about 15 MB/s. The first row's "before" is an earlier run of 0.5.0, and the last row's is arithmetic.
 
 | Load | Before | With patches |
 |---|---|---|
