@@ -76,19 +76,36 @@ fn victims_are_freed_beside_a_slow_steward() {
     assert_reaches(&["segments freed"], 2, one_slow_steward);
 }
 
-/// The pool is three quarters live. Shards have moved, so the steward that pauses has records in every victim.
+/// The pool is three quarters live.
 #[test]
 fn no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time() {
+    assert_room_beside_pauses(12, |plan| {
+        (plan.setup.servers, plan.setup.region_bytes) = (4, 300 * SEGMENT);
+        plan.load.keys = 7000;
+    });
+}
+
+/// It has more garbage, so cleaning begins later.
+#[test]
+fn no_put_lacks_room_beside_a_paused_steward_in_a_pool_that_outlasts_a_server() {
+    assert_room_beside_pauses(16, |plan| {
+        (plan.setup.servers, plan.setup.region_bytes) = (12, 250 * SEGMENT);
+        (plan.load.keys, plan.setup.first_buckets) = (16_000, 256);
+    });
+}
+
+/// Shards have moved, so the steward that pauses has records in every victim.
+fn assert_room_beside_pauses(seconds: u64, size: fn(&mut Plan)) {
     let tally = assert_passes(2, |seed| {
         let mut plan = overwrites(seed);
-        (plan.setup.nodes, plan.setup.shards, plan.setup.servers) = (4, 16, 4);
-        (plan.setup.region_bytes, plan.load.span) = (300 * SEGMENT, 12 * SECOND);
-        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (7000, 7000, 400);
-        plan.load.filled_percent = 100;
+        size(&mut plan);
+        (plan.setup.nodes, plan.setup.shards, plan.load.span) = (4, 16, seconds * SECOND);
+        (plan.load.hot_keys, plan.load.rate, plan.load.filled_percent) = (plan.load.keys, 400, 100);
         let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
         let paused = [(0, Who::Subject, Fault::Pause(300 * MILLI))];
         let moves = (0..1000).step_by(50).map(|ms| at(ms, Who::AnyNode, &moved));
-        let pauses = (2..12).map(|second| at(1000 * second, Who::Host(Host::Node(0)), &paused));
+        let pauses =
+            (2..seconds).map(|second| at(1000 * second, Who::Host(Host::Node(0)), &paused));
         plan.scenes = moves.chain(pauses).collect();
         plan
     });
