@@ -76,6 +76,7 @@ Once the verbs rode, the faults that wait for a swap or an append no longer stru
 
 ## Not done
 
+- Riding has not been timed on a quiet machine, at quarter scale, at the pool slice or at full shape. `bench --least-changes 1000000000` keeps one thread, and `0` forces two.
 - Repair's bytes pass through the reader's thread and connections. Its checks and bookkeeping do not.
 - A change of threads dials the pool anew and drops the copies. Handing the sockets over would spare that.
 - The watermark crosses two wake-ups. The reader could post it by itself when the swaps' replies are as expected, if the steward took a note of that before it answered again.
