@@ -24,6 +24,7 @@
 
 mod agenda;
 mod budget;
+pub mod control;
 pub mod coordinators;
 pub mod credit;
 mod detour;
@@ -39,4 +40,3 @@ pub mod read_leases;
 pub mod scheduler;
 pub mod session;
 mod transit;
-pub mod window;

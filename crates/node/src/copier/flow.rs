@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 
 use crate::background::Class;
-use crate::channel::window::{Aim, Control, Sample};
+use crate::channel::control::{Aim, Control, Sample};
 use crate::context::Context;
 
 /// The bounds on a read or a write. A lookup on the same link waits for at most one of them from each twin.
@@ -46,7 +46,8 @@ impl Flow {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
         let target = TARGET + ctx.gathering + 2 * ctx.lag;
-        self.window.follow(sample, Aim { target, burst: PIECES.1, share: 0 }, ctx.now);
+        let aim = Aim { target, burst: PIECES.1, share: 0, is_greedy: true };
+        self.window.follow(sample, aim, ctx.now);
         self.in_flight -= completed;
     }
 }
