@@ -1,8 +1,8 @@
 //! Asks the scheduler for short turns on a shared core.
 
-/// A third of the usual slice, and enough for a turn. A thread that is stopped in the middle of one
-/// comes back to cold caches, and others wait for what it had not sent yet.
-const SLICE_NANOS: u64 = 1_000_000;
+/// Under the usual slice of a host with four cores or more, and enough for a turn. A thread that is stopped in the
+/// middle of one comes back to cold caches, and others wait for what it had not sent yet.
+const SLICE_NANOS: u64 = 2_000_000;
 
 /// Has the calling thread run in short slices. It gets no more of a shared core, but when it wakes
 /// it need not wait out a neighbour's slice of several milliseconds, nor a neighbour its.

@@ -23,8 +23,10 @@ use crate::traffic::{Arrivals, Heat, Kind, Pick};
 
 /// Keys under way. A request that would pass this is not sent, and counts as late.
 const MOST_UNDER_WAY: usize = 1 << 19;
-/// Requests started in one turn, so that a backlog does not keep answers waiting.
-const MOST_IN_A_TURN: usize = 64;
+/// Requests started in one turn, so that a backlog does not keep answers waiting. The rest miss the round that it sends.
+const MOST_IN_A_TURN: usize = 256;
+/// The answers whose cache misses overlap.
+const STRIDE: usize = 64;
 /// So many values are compared with most of the bytes that all are cut from.
 const MANY_VALUES: usize = 32;
 const MOST_EVENTS: usize = 1 << 20;
@@ -225,7 +227,7 @@ impl<T: Target> Loop<'_, T> {
         let Some(now) = ended.first().map(|_| self.now()) else { return 0 };
         let (count, mut left) = (ended.len(), ended.drain(..));
         while left.len() > 0 {
-            let part = left.len().min(MOST_IN_A_TURN);
+            let part = left.len().min(STRIDE);
             self.prefetch(&left.as_slice()[..part]);
             for behind in (0..part).rev() {
                 let (token, done) = left.next().expect("it was counted");
