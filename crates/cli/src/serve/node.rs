@@ -261,10 +261,13 @@ impl Subject for Measured {
                 "1 if the last SIGHUP found a bad file, so that the old credentials are in use";
             samples.gauge("redis_reload_failed", help, f64::from(port.reload_failed));
             measure_redis(&stats, samples);
-        }
-        if let Some(time) = port.server.as_ref().and_then(Server::certificate_expires) {
             let help = "When the certificate of the Redis port expires, in seconds since 1970";
-            samples.gauge("redis_certificate_expiry_seconds", help, time as f64);
+            let time = port.server.as_ref().and_then(Server::certificate_expires);
+            samples.gauge(
+                "redis_certificate_expiry_seconds",
+                help,
+                time.map_or(f64::INFINITY, |it| it as f64),
+            );
         }
     }
 }
