@@ -84,6 +84,7 @@ Relocations had a window of their own kind, with a second one for what clients s
 With two in place of four, the slow links' tests had half again as many maps with no room.
 
 Both classes borrow by one rule. It has the thread's last millisecond as before, and the load that sets the period, which shows crowded hosts and busy servers.
+In the timed runs nothing was borrowed above a load of 0.6. The scenario `repair` was then short of a replica for 2.6 to 2.9 s, against 1.05 before and its limit of 2. Borrowing now fades between 0.6 and 0.9.
 
 Bulk writes, expiry, and the loads and rebuilds of tables still have paces of their own.
 

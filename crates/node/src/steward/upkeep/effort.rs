@@ -226,7 +226,8 @@ mod tests {
     #[test]
     fn a_repair_gives_way_on_a_crowded_host_but_never_stops() {
         let beside = |load| repaired(|ctx, _| ctx.background.note_load(load));
-        assert_eq!([beside(0.6), beside(1.0)].map(|it| (12..=15).contains(&it)), [true; 2]);
+        assert_eq!([beside(0.9), beside(1.0)].map(|it| (12..=15).contains(&it)), [true; 2]);
+        assert_eq!(beside(0.6), beside(0.0));
     }
 
     #[test]
