@@ -60,6 +60,23 @@ The loads took 60 s with the old build, 55 with the new and 29 with Valkey. They
   Bulk writes then get what is to spare, and any wavering of over 1 ms in the pool's round trips counted as none. So each put waited its 250 ms.
   The benchmark now looks up one key at a time, and wavering counts only beyond four times the least round trip.
 
+## A third cluster
+
+It had the same shape, the final windows but for pressed writes, and the day's other changes. **Its hosts were the noisiest yet,** and the worst lost 2.1 of its 4 cores. No answer was wrong.
+
+| Offered | Ping | Lookups a second | Updates a second | Auctions | Updates failed | Of the refusals traced, by lines |
+|---|---|---|---|---|---|---|
+| 1.4M | 8.1 / 86 | 1.39M | 167,000 | 51 / 848 | 0.37% | 70% |
+| 5.6M | 7.7 / 93 | 5.17M | 646,000 | 69 / failed | 3.9% | 5% |
+| 9M | 8.0 / 103 | 7.20M | 940,000 | 145 / failed | 13% | 33% |
+| 18M | 11.6 / 103 | 6.38M | 967,000 | Failed | 55% | 25% |
+
+Nearly all of the other refusals came from bidders that were shedding their own lookups. Offered two and a half times its best rate, the cluster completed 89% of that, and more updates than at any other rate.
+On one machine, 10 nodes with their own threads and 3 servers shared eight cores. Offered 3M they completed 2.48M lookups and 355,000 updates a second, and offered 6M, 1.89M and 313,000. That is 76% and 88%, and the generators took a third of the time.
+
+**Of the 28 loaders, 27 were done in 14 to 20 s, and the last took 83.** No log held up the load any more. That loader's host was crowded, with round trips of 15 to 25 ms where the least were far shorter.
+Its puts took 35 ms once they were sent, but waited up to 500 ms for credit, and it stored 13,000 to 23,000 a second.
+
 ## What two round trips allow
 
 A model drew the cloud network's pauses and stalls for one bidder and its servers, with no loss, no queue and no hedge.

@@ -70,8 +70,12 @@ Seeds 24 to 47 of `--links full` were run before pressed writes were added. No s
 | Old | 2,989 | 64,669 | 214 ms | 248 ms |
 | New | 2,966 | 79,758 | 147 ms | 159 ms |
 
+On real links, before pressed writes, full ones carried 208,804 puts a second and those with a narrow one 535,078, as before. The hosts that took turns at being crowded refused no update, against 1,854. Each is one run.
+
 ## What is left
 
+- **A bulk load from a crowded host [crawls](../../measurements/refusals-on-crowded-hosts.md#a-third-cluster).** Its credit keeps the tight rule. Presumably one prompt round trip now and then starts the 16 cuts anew, so the delay is never taken for distance.
+  Next to try: a steward whose other origins show no queue knows that its own port is not full, and could give that origin the room of a live one.
 - Senders that share a link share it unevenly, and one that has taken a queue for distance keeps it near 25 ms. The old rule did that too.
 - A path that becomes 300 ms longer at once fills any window, and a light sender then waits 1.6 s in the model.
 - A node sees no lost packets, though they are what sets a full port apart from a crowded host. The kernel has that count.
