@@ -148,6 +148,11 @@ pub(crate) struct Parcels {
 }
 
 impl Parcels {
+    /// Moves on to ids that the node's first reader never reaches.
+    pub fn number_apart(&mut self) {
+        self.last.0 |= 1 << 62;
+    }
+
     /// Takes note of how well each server answers.
     pub fn survey(&mut self, host: &impl Host) {
         let map = host.map();

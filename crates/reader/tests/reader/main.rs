@@ -145,6 +145,16 @@ fn a_silent_stewards_slot_counts_once_both_tables_have_shown_it() {
 }
 
 #[test]
+fn a_nodes_two_readers_never_write_the_same_bypass_word() {
+    let [mut first, mut second] = [(); 2].map(|()| pool(START + 2));
+    second.reader.as_mut().unwrap().make_second();
+    for pool in [&mut first, &mut second] {
+        assert_eq!((calmly(pool, &["a"]).0, pool.bypasses.len()), (vec!["value"], 2));
+    }
+    assert!(first.bypasses.iter().all(|word| !second.bypasses.contains(word)));
+}
+
+#[test]
 fn a_delete_that_is_not_published_makes_no_key_absent() {
     let [home, overflow] = Pool::places("c");
     for position in [home + 2, overflow + 5] {

@@ -50,6 +50,8 @@ pub struct Pool {
     pub fingerprints: usize,
     /// Its drafts, one after each round trip that left it with any.
     pub drafts: Vec<(Lookups, usize)>,
+    /// What has been written to bypass words.
+    pub bypasses: Vec<Vec<u8>>,
     pub reader: Option<Reader>,
     pub has_index: bool,
     pub pace: Pace,
@@ -101,6 +103,7 @@ impl Pool {
         let is_leased = true;
         let mut pool = Self {
             drafts: Vec::new(),
+            bypasses: Vec::new(),
             reader: Some(reader),
             room: usize::MAX,
             missed,
@@ -302,6 +305,11 @@ impl Host for Pool {
     fn charge_repeat(&self, _: usize, _: usize) {}
 
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
+        for verb in reads {
+            if let Verb::Write { bytes, .. } = verb {
+                self.bypasses.push(bytes.to_vec());
+            }
+        }
         self.verbs += reads.len();
         self.bytes += reads.iter().map(|read| read.range().1).sum::<u32>();
         self.sent.push((server, reads.iter().map(Verb::range).collect(), parcel));

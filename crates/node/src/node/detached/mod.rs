@@ -144,6 +144,7 @@ impl Node {
         let config = Config { coordinators: vec![], memory_budget: 0, ..self.ctx.config.clone() };
         let mut reader = Self::new(config, Arc::default(), 0);
         reader.ctx.config.memory_budget = self.ctx.config.memory_budget;
+        reader.reader.make_second();
         reader.borrower = Some(Box::new(Borrower::new(self.mirror.clone())));
         reader
     }
