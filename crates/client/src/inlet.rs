@@ -63,6 +63,16 @@ impl Inlet {
         }
     }
 
+    /// Ends a rest that no look follows.
+    pub fn end_rest(&self) {
+        let _ = self.bell.compare_exchange(RESTING, AWAKE, SeqCst, SeqCst);
+    }
+
+    #[inline]
+    pub fn has_rung(&self) -> bool {
+        self.bell.load(SeqCst) == RUNG
+    }
+
     /// Returns false if the bell has rung.
     pub fn begin_sleep(&self) -> bool {
         self.bell.compare_exchange(AWAKE, ASLEEP, SeqCst, SeqCst).is_ok()

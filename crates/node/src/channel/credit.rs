@@ -7,18 +7,22 @@
 use std::time::Duration;
 
 use hotshard_format::peer::Head;
-use hotshard_format::time::{LONG_LAG, Moment};
+use hotshard_format::time::Moment;
 
-use crate::channel::window::{Aim, Carried, Control, Sample, part};
+use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 
 /// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
+/// Before writes are refused, a longer queue is tried: it may be only a crowded host's delay, and the demand a new one.
+const PRESSED_TARGET: Duration = Duration::from_millis(80);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
 const BURST: usize = 4 << 10;
+/// The credit that pressed writes may have beyond what has lately been completed.
+const MOST_AHEAD: usize = 128 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,9 +45,11 @@ pub struct Account {
     /// All bytes that were ever answered, modulo 2^32, and when the last were, or the first went out that are owed.
     answered: u32,
     progressed: Moment,
-    /// Whether any write waits in its line, and whether only bulk ones do.
+    /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
-    pub is_bulk: bool,
+    pub is_urgent: bool,
+    /// See [`Head::PRESSED`].
+    pub is_pressed: bool,
 }
 
 impl Account {
@@ -84,15 +90,14 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
-    completed: Carried,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
 }
 
 impl Grant {
-    /// What the origin has had answered in about the last [`LONG_LAG`].
+    /// What the origin has had answered in about the last [`MEMORY`].
     pub fn completed(&self) -> usize {
-        self.completed.bytes()
+        self.control.carried()
     }
 }
 
@@ -126,7 +131,9 @@ impl Credit {
         [head.credit, head.owed] =
             [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
-        head.flags |= if account.is_bulk { Head::BULK } else { 0 };
+        let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
+        head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
+        head.flags |= if account.is_pressed { Head::PRESSED } else { 0 };
         head
     }
 
@@ -142,8 +149,6 @@ impl Credit {
         // A relayed frame may have been overtaken.
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
-        grant.completed.add(completed, LONG_LAG, now);
-        grant.most = BURST + grant.completed().max(share);
         let sample = Sample {
             in_flight: head.owed.get() as usize,
             completed,
@@ -151,8 +156,18 @@ impl Credit {
             round_trip,
             delay,
         };
-        let target = if head.has(Head::BULK) { BULK_TARGET } else { LIVE_TARGET };
-        let (target, share) = (target + 2 * lag, part(share, target, LONG_LAG));
-        grant.control.follow(sample, Aim { target, burst: BURST + share, share }, now);
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
+        let target = match (is_bulk, is_pressed) {
+            (_, true) => PRESSED_TARGET,
+            (true, _) => BULK_TARGET,
+            _ => LIVE_TARGET,
+        } + 2 * lag;
+        let even = part(share, target, MEMORY);
+        // Pressed writes cannot wait for credit to double once in the time of a write.
+        let more = if is_pressed { sample.in_flight } else { 0 };
+        let is_greedy = is_bulk || is_pressed;
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
+        grant.control.follow(sample, aim, now);
+        grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
 }
