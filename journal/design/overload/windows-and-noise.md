@@ -20,7 +20,7 @@ It is in `channel/control/`.
 - **Only a full window is cut.** One that is not has room for its rate through twelve times the round trip that the target allows.
 - **Cuts that did not help are undone,** when the delay is taken for distance.
 - **A stall is no narrowing.** The early cut for a path that has narrowed needs 150 ms of steady answers.
-- **Bulk writes are greedy,** and their credit gets neither the room nor the undoing. It takes a delay for distance only after 16 cuts, not 3.
+- **Bulk writes are greedy,** and their credit gets neither the room nor the undoing. It takes a delay for distance only after 16 cuts, not 3. The copier is greedy too, and pages of tables get none of a link's spare room.
 - **More credit is tried before a refusal.** Once live writes have waited 50 ms, their origin says that it is *pressed*. The target is then 80 ms, and credit can double in that time. That ends when the line is empty or overloaded.
 
 Writes were also refused in the same proportion as the last 256 batches, which swung between 0 and 99%. They now are only for the part beyond a quarter, over about a second.

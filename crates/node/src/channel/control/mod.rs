@@ -114,6 +114,8 @@ impl Excess {
 #[derive(Clone, Copy, Debug)]
 pub struct Control {
     size: usize,
+    /// The most that it could be with no room to spare.
+    used: usize,
     sampled: Moment,
     carried: usize,
     /// When it was last nearly full.
@@ -127,9 +129,9 @@ pub struct Control {
 
 impl Default for Control {
     fn default() -> Self {
-        let (size, sampled, carried, filled, spread, excess) = Default::default();
+        let (size, used, sampled, carried, filled, spread, excess) = Default::default();
         let (shortest, base) = (Duration::MAX, Duration::MAX);
-        Self { size, sampled, carried, filled, shortest, base, spread, excess }
+        Self { size, used, sampled, carried, filled, shortest, base, spread, excess }
     }
 }
 
@@ -137,6 +139,12 @@ impl Control {
     #[inline]
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// The part that greedy work may fill, beside a sender that is not.
+    #[inline]
+    pub fn size_for_greedy(&self) -> usize {
+        self.size.min(self.used)
     }
 
     /// What has come back in about the last [`MEMORY`]. It does not fade while nothing comes.
@@ -166,6 +174,7 @@ impl Control {
         let needed = part(self.carried, (HEADROOM * (self.base + target)).min(MEMORY), MEMORY);
         let needed = if aim.is_greedy { 0 } else { needed };
         let most = aim.burst + needed.max(if room.is_zero() { in_flight } else { 2 * in_flight });
+        self.used = part(self.used, MEMORY, MEMORY + passed).max(2 * in_flight + aim.burst);
         self.size = match self.size.checked_sub(most) {
             Some(unused) => most + part(unused, MEMORY, MEMORY + passed),
             None => most.min(self.size + growth),

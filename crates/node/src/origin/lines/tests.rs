@@ -211,15 +211,15 @@ fn the_longest_line_gives_way_when_memory_is_short() {
 
 #[test]
 fn writes_are_shed_only_once_many_batches_have_been_for_long() {
-    let mut rig = Rig::new();
-    let mut refused_in = |millis, excess: fn(u32) -> f32| {
-        rig.refused.clear();
-        for nth in 0..millis {
+    let refused_after = |excess: fn(u32) -> f32| {
+        let mut rig = Rig::new();
+        for nth in 0..5150 {
             rig.origin.follow_excess(excess(nth), rig.ctx.now);
-            rig.run(1, if rig.origin.jobs.len() < 40 { 20 } else { 0 }, 10);
+            rig.step(0);
         }
+        rig.run(1, 1000, 0);
         rig.refused.len()
     };
-    assert_eq!(refused_in(3000, |nth| f32::from(nth % 1000 < 150)), 0);
-    assert!(refused_in(3000, |_| 0.7) > 20_000);
+    assert_eq!(refused_after(|nth| f32::from(nth % 1000 < 150)), 0);
+    assert!((570..600).contains(&refused_after(|_| 0.7)));
 }
