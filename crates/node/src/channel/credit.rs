@@ -23,6 +23,9 @@ const LEAST: usize = 1 << 10;
 const BURST: usize = 4 << 10;
 /// The credit that pressed writes may have beyond what has lately been completed.
 const MOST_AHEAD: usize = 128 << 10;
+/// The most credit that allows for spells of delay, as unused room or as a longer queue. If a link narrows, all of it is
+/// spent before any cut, and the writes that stand behind it for too long end as unknown.
+const MOST_SPARE: usize = 256 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,16 +161,38 @@ impl Credit {
         };
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
-            (_, true) => PRESSED_TARGET,
+            (_, true) => PRESSED_TARGET.min(LIVE_TARGET + grant.control.time_for(MOST_SPARE)),
             (true, _) => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
         let even = part(share, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
         let more = if is_pressed { sample.in_flight } else { 0 };
-        let is_greedy = is_bulk || is_pressed;
-        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
+        let (is_greedy, most_spare) = (is_bulk || is_pressed, Some(MOST_SPARE));
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, most_spare };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An origin has 100 MB/s answered, each write within 2 ms.
+    #[test]
+    fn a_busy_origin_has_little_credit_that_it_does_not_use() {
+        const OWED: u32 = 200_000;
+        let (mut credit, round_trip) = (Credit::default(), Duration::from_millis(2));
+        for nth in 1..2000 {
+            let (sent, answered) = (Moment(0) + nth * round_trip, (nth * OWED).into());
+            let head = Head { echo: sent.0.into(), owed: OWED.into(), answered, ..Head::default() };
+            credit.hear(
+                &head,
+                Conditions { now: sent + round_trip, round_trip, ..Conditions::default() },
+            );
+        }
+        let granted = credit.show(Head::default()).credit.get();
+        assert!((2 * OWED..3 * OWED).contains(&granted), "{granted}");
     }
 }

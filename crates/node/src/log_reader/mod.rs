@@ -189,8 +189,10 @@ impl LogReader {
         let replica = &mut self.replicas[0];
         replica.fetch_footer(ctx, self.at);
         let Footer { trimmed, end, .. } = replica.footer()?;
-        let most = ctx.pool.longest_read(replica.server).min(self.longest_read as usize);
-        replica.fetch(ctx, self.at.plus(trimmed), end.saturating_sub(trimmed), most as u32);
+        // Reads grow as the link delivers, as in TCP's slow start.
+        let at = self.at.plus(trimmed);
+        let most = ctx.pool.longest_read(replica.server).max(2 * replica.window(at).len());
+        replica.fetch(ctx, at, end.saturating_sub(trimmed), most.min(MAX_VALUE) as u32);
         Some(())
     }
 

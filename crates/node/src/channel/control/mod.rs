@@ -62,6 +62,8 @@ pub struct Aim {
     pub share: usize,
     /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
     pub is_greedy: bool,
+    /// The most bytes by which it allows for a crowded host: as room to spare, and as a queue beyond `target`.
+    pub most_spare: Option<usize>,
 }
 
 /// The mean fall from one round trip to the next that began after it. A queue that builds or stands has none.
@@ -153,12 +155,19 @@ impl Control {
         self.carried
     }
 
+    /// How long the path has lately taken to carry so many bytes.
+    #[inline]
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        MEMORY.mul_f64(bytes as f64 / self.carried.max(1) as f64)
+    }
+
     pub fn follow(&mut self, sample: Sample, aim: Aim, now: Moment) {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
         let target = (SPREAD.0 * self.spread.fall).clamp(aim.target, SPREAD.2 * aim.target);
+        let target = aim.most_spare.map_or(target, |it| target.min(aim.target + self.time_for(it)));
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
@@ -172,7 +181,7 @@ impl Control {
         let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
         let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
         let needed = part(self.carried, (HEADROOM * (self.base + target)).min(MEMORY), MEMORY);
-        let needed = if aim.is_greedy { 0 } else { needed };
+        let needed = if aim.is_greedy { 0 } else { needed.min(aim.most_spare.unwrap_or(needed)) };
         let most = aim.burst + needed.max(if room.is_zero() { in_flight } else { 2 * in_flight });
         self.used = part(self.used, MEMORY, MEMORY + passed).max(2 * in_flight + aim.burst);
         self.size = match self.size.checked_sub(most) {
