@@ -9,7 +9,7 @@ use std::time::Duration;
 use hotshard_format::peer::Head;
 use hotshard_format::time::Moment;
 
-use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
+use crate::channel::control::{Aim, Control, MEMORY, MOST_SPARE, Sample, part};
 
 /// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
@@ -23,9 +23,6 @@ const LEAST: usize = 1 << 10;
 const BURST: usize = 4 << 10;
 /// The credit that pressed writes may have beyond what has lately been completed.
 const MOST_AHEAD: usize = 128 << 10;
-/// The most credit that allows for spells of delay, as unused room or as a longer queue. If a link narrows, all of it is
-/// spent before any cut, and the writes that stand behind it for too long end as unknown.
-const MOST_SPARE: usize = 256 << 10;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,8 +165,9 @@ impl Credit {
         let even = part(share, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
         let more = if is_pressed { sample.in_flight } else { 0 };
-        let (is_greedy, most_spare) = (is_bulk || is_pressed, Some(MOST_SPARE));
-        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, most_spare };
+        let is_greedy = is_bulk || is_pressed;
+        let aim =
+            Aim { target, burst: BURST + even, share: even.max(more), is_greedy, ..Aim::default() };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
