@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use hotshard_cluster::Role;
 use hotshard_history::{History, Options, Report, Verdict};
 use serde::Serialize;
 
@@ -145,9 +146,9 @@ impl Run {
         let done = clients::prepare(&site, &mut script.log).and_then(|()| {
             let billing = scenario.cluster.ledger.then(|| Billing::start(&site)).transpose()?;
             let clients = Clients::start(&site);
-            let (stage, nodes) = (&mut script.stage, scenario.cluster.embedded_nodes);
-            let embedded = clients::Embedded::start(&site, stage.cluster.manifest(), nodes)?;
-            stage.embedded_nodes = nodes;
+            let (stage, shape) = (&mut script.stage, &scenario.cluster);
+            let embedded = clients::Embedded::start(&site, stage.cluster.manifest(), shape)?;
+            stage.embedded_nodes = shape.embedded_nodes;
             let done = script.run(&scenario.steps);
             script.log.merge(clients.stop());
             script.log.merge(embedded.stop());
@@ -163,6 +164,13 @@ impl Run {
             fs::write(folder.join("status.json"), format!("{status:#}"))?;
         }
         self.figures = script.figures;
+        if scenario.cluster.detached_readers {
+            for node in script.stage.cluster.manifest().of(Role::Node) {
+                let detachments =
+                    fs::read_to_string(&node.log)?.matches("is_detached=true").count();
+                self.figures.add("detachments", detachments as f64);
+            }
+        }
         let watched = monitor.stop();
         self.figures.0.extend(watched.figures.0);
         script.timeline.states = watched.states;

@@ -56,6 +56,8 @@ pub struct Shape {
     pub nodes: usize,
     /// Further nodes in the runner's own process, with rude callers of the library. No step can name them.
     pub embedded_nodes: usize,
+    /// Every steward detaches its reader, as it would under a far higher load. It takes two cores.
+    pub detached_readers: bool,
     pub memory_servers: usize,
     /// The processes of each role are dealt over this many racks.
     pub racks: Option<NonZeroUsize>,
@@ -78,6 +80,7 @@ impl Default for Shape {
         Self {
             nodes: 4,
             embedded_nodes: 0,
+            detached_readers: false,
             memory_servers: 4,
             racks: None,
             memory_mib: 512,

@@ -61,6 +61,9 @@ pub struct Args {
     // A fixed route suits only some loads. Set it to test or compare one. See journal/design/lookups/reader.md.
     #[arg(long, hide = true, default_value = "auto")]
     route: hotshard_bench::LookupRoute,
+    // With 0, the reader detaches under a light load too. Set it to test that. See journal/design/lookups/two-threads.md.
+    #[arg(long, hide = true)]
+    least_changes: Option<u64>,
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
@@ -169,7 +172,11 @@ pub fn run(args: Args) -> Result<()> {
         no_shards: args.no_shards,
         rack: args.common.rack,
         remember_ids_for: Duration::from_secs(args.remember_ids),
-        tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..args.route.tuning() },
+        tuning: Tuning {
+            gather: Duration::from_micros(args.gather_us),
+            least_changes: args.least_changes,
+            ..args.route.tuning()
+        },
         ..defaults
     };
     let store = Store::join(config)?;

@@ -86,6 +86,9 @@ impl Stage {
                 spec.setup(Role::Node, node).flags.push(format!("--route={route}"));
             }
         }
+        if shape.detached_readers {
+            spec.add_flags(Role::Node, ["--least-changes=0"]);
+        }
         let all: Vec<Id> = [Role::Node, Role::MemoryServer, Role::Coordinator, Role::Ledger]
             .into_iter()
             .flat_map(|role| (0..spec.count(role)).map(move |index| (role, index)))

@@ -19,6 +19,7 @@ use hotshard_cluster::Manifest;
 
 use self::caller::{Caller, Manner};
 use super::{Log, Site};
+use crate::scenario::Shape;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const STALLS_MS: [u64; 8] = [3, 3, 20, 20, 100, 300, 700, 2600];
@@ -32,9 +33,11 @@ pub struct Embedded {
 }
 
 impl Embedded {
-    pub fn start(site: &Arc<Site>, manifest: &Manifest, nodes: usize) -> Result<Self> {
+    pub fn start(site: &Arc<Site>, manifest: &Manifest, shape: &Shape) -> Result<Self> {
+        let nodes = shape.embedded_nodes;
         let routes = [Route::Owner, Route::Table, Route::Auto].into_iter().cycle().take(nodes);
-        let stores: Vec<_> = routes.map(|route| join(manifest, route)).collect::<Result<_>>()?;
+        let stores: Vec<_> =
+            routes.map(|route| join(manifest, shape, route)).collect::<Result<_>>()?;
         let (stop, mut threads) = (Arc::<AtomicBool>::default(), Vec::new());
         for manner in [Manner::Steady, Manner::Fickle, Manner::Polls, Manner::Waits] {
             for store in &stores {
@@ -66,11 +69,12 @@ impl Embedded {
     }
 }
 
-fn join(manifest: &Manifest, route: Route) -> Result<Store> {
+fn join(manifest: &Manifest, shape: &Shape, route: Route) -> Result<Store> {
     let mut config = Config::new(manifest.coordinators());
     config.secret = manifest.secret_file.as_deref().map(Secret::from_file).transpose()?;
     config.memory_budget = 64 << 20;
     config.tuning.route = route;
+    config.tuning.least_changes = shape.detached_readers.then_some(0);
     let store = Store::join(config)?;
     ensure!(store.wait_ready(PATIENCE), "an embedded node: {:?}", store.last_dial_error());
     Ok(store)
