@@ -1,6 +1,7 @@
 //! What the simulator asks of a node after each poll. It is too slow for a real one.
 
 use hotshard_format::time::Moment;
+use hotshard_map::MemberState;
 
 use super::Node;
 
@@ -40,10 +41,14 @@ impl Node {
     /// The ways of coping with load that the node is using just now.
     pub fn strains(&self) -> impl Iterator<Item = &'static str> {
         let ctx = &self.ctx;
+        let is_handing_over =
+            ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Draining);
         let strains = [
             ("pacing rounds", self.is_paced()),
             ("pool links congested", ctx.pool.is_congested(ctx.now)),
             ("reader detached", self.lender.is_reading()),
+            ("hands over while detached", self.lender.is_reading() && is_handing_over),
+            ("stays for a last index", self.departure.holds_last_index),
             ("steward behind", self.life.steward.is_behind()),
         ];
         let all = strains.into_iter().chain(self.origin.strains());

@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, plan};
+use crate::script::{assert_passes, at, crash, plan};
 
 const TURNS: u64 = Theme::TURNS.len() as u64;
 
@@ -36,4 +36,30 @@ fn only_a_steward_with_much_to_do_detaches_its_reader_and_only_for_that_time() {
     assert!(!light.counts.contains_key("reader detached"));
     let heavy = assert_passes(3, |seed| writing(seed, true));
     assert_eq!(["detachments", "attachments"].map(|it| heavy.counts.get(it)), [Some(&3); 2]);
+}
+
+/// Every node is detached when the fault comes.
+fn detached(seed: u64, subject: Who, fault: Fault) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.tuning.least_changes, plan.setup.tuning.no_reader) = (Some(0), false);
+    plan.scenes = vec![at(700, subject, &[(0, Who::Subject, fault)])];
+    plan
+}
+
+#[test]
+fn a_node_that_leaves_keeps_its_thread_for_the_hand_over_and_misses_no_server() {
+    let tally = assert_passes(6, |seed| detached(seed, Who::Owner, Fault::Leave));
+    assert!(!tally.counts.contains_key("stays for a last index"));
+    assert!(tally.counts.contains_key("hands over while detached"));
+}
+
+#[test]
+fn a_new_memory_server_sends_no_lookup_back_to_the_members_thread() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = detached(seed, Who::AnyServer, crash(300));
+        // So it takes some ticks to reach the new server.
+        (plan.setup.servers, plan.setup.latency) = (4, 5 * MILLI);
+        plan
+    });
+    assert!(tally.counts.contains_key("detachments") && !tally.counts.contains_key("attachments"));
 }

@@ -120,9 +120,12 @@ impl Node {
         if rate.per_second() >= least && steward.spare.looks_up(ctx.now) {
             lender.wanted_until = ctx.now + HOLD;
         }
-        let is_wanted = ctx.now < lender.wanted_until
-            && self.departure.stage == Stage::Staying
-            && self.life.has_met_pool;
+        // A hand-over only adds to the member's work.
+        let may_detach = match lender.state {
+            State::Detached => self.departure.takes_jobs(),
+            _ => self.departure.stage == Stage::Staying,
+        };
+        let is_wanted = ctx.now < lender.wanted_until && may_detach && self.life.has_met_pool;
         if !is_wanted {
             self.attach_reader();
             self.fail_broken();

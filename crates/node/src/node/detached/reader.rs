@@ -25,6 +25,8 @@ pub struct Borrower {
     referred: FxHashMap<Ticket, Option<Lookups>>,
     copy_budget: u64,
     has_leases: bool,
+    /// It has had leases and links. A server that comes or goes later is no easier for the member to read.
+    is_ready: bool,
     pub cargo: Cargo,
     ticked: Moment,
     /// It has been told to end, and has not said that it has.
@@ -33,8 +35,9 @@ pub struct Borrower {
 
 impl Borrower {
     pub fn new(mirror: Arc<Mirror>) -> Self {
-        let (referred, copy_budget, has_leases, cargo, ticked, is_ending) = Default::default();
-        Self { mirror, referred, copy_budget, has_leases, cargo, ticked, is_ending }
+        let (referred, copy_budget, has_leases, is_ready, cargo, ticked, is_ending) =
+            Default::default();
+        Self { mirror, referred, copy_budget, has_leases, is_ready, cargo, ticked, is_ending }
     }
 
     pub fn drafts(&self, mut each: impl FnMut(Ticket, Draft<'_>)) {
@@ -175,7 +178,9 @@ impl Node {
         for purpose in purposes {
             self.origin_purpose(purpose);
         }
-        self.borrower.iter_mut().for_each(|it| (it.has_leases, it.cargo) = Default::default());
+        self.borrower
+            .iter_mut()
+            .for_each(|it| (it.has_leases, it.is_ready, it.cargo) = Default::default());
         self.keep_copies(false);
         self.tell_progress();
     }
@@ -201,12 +206,13 @@ impl Node {
 
     fn tell_progress(&mut self) {
         let (ctx, copies) = (&mut self.ctx, self.reader.copies());
-        let Some(borrower) = &self.borrower else { return };
+        let Some(borrower) = &mut self.borrower else { return };
+        borrower.is_ready |= borrower.has_leases && ctx.pool.is_usable(ctx.now);
         // The planner takes busy time for a steward's load.
         ctx.counters.busy_micros = 0;
         self.outbox.tell_member(ForMember::Progress(Box::new(Progress {
             counters: std::mem::take(&mut ctx.counters),
-            is_ready: borrower.has_leases && ctx.pool.is_usable(ctx.now),
+            is_ready: borrower.is_ready,
             period: ctx.scheduler.own_period(ctx.now),
             excess: self.reader.excess(ctx.now),
             highest_floor: self.reader.highest_floor(),
