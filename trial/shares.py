@@ -21,7 +21,7 @@ with open(f"{out}/{name}.json", "w") as file:
     for line in bench.stderr:
         if m := re.match(r"(\S+)/s \S+ s: done (\S+) .*?\| (.*?) ms \| (.*?) \| (\d+) ns", line):
             ends.append((time.time(), m))
-        elif re.search("rror|anic|Loaded", line):
+        elif re.search("rror|anic|Loaded|hotshard:", line):
             print(line.strip()[:150])
     bench.wait()
 report = json.load(open(f"{out}/{name}.json"))
