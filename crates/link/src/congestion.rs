@@ -66,6 +66,9 @@ impl Congestion {
 
     #[cold]
     fn adjust(&mut self, socket: BorrowedFd<'_>, now: u64) {
+        if hotshard_wire::trial::knob(b'd') > 0 {
+            set(socket, TCP_DELACK_MAX_US, hotshard_wire::trial::knob(b'd') as _);
+        }
         self.has_lost = self.has_lost || has_lost(socket);
         self.due = now + if self.has_lost { RESTART_NANOS } else { LOOK_NANOS };
         // The kernel starts an algorithm afresh only in place of another.

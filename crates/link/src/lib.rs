@@ -25,5 +25,5 @@ pub use names::resolve;
 pub use poller::{Poller, Ready};
 pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
 pub use secret::{Secret, SecretError, random, start_handshake};
-pub use slice::ask_for_short_slices;
+pub use slice::{ask_for_short_slices, follow_slice_knob};
 pub use spin::Spin;

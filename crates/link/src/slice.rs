@@ -16,10 +16,18 @@ pub fn ask_for_short_slices() {
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: nice,
         sched_priority: 0,
-        sched_runtime: SLICE_NANOS,
+        sched_runtime: hotshard_wire::trial::micros(b's').map_or(SLICE_NANOS, |it| it.as_nanos() as u64),
         sched_deadline: 0,
         sched_period: 0,
     };
     // SAFETY: the kernel only reads `attributes`, which is whole and says its own size.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+pub fn follow_slice_knob() {
+    thread_local!(static LAST: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    let now = hotshard_wire::trial::knob(b's');
+    if LAST.replace(now) != now {
+        ask_for_short_slices();
+    }
 }

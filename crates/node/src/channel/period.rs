@@ -89,7 +89,8 @@ impl Period {
             let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);
             let ceiling = least(self.links.max(self.most_links as f32)) * CEILING;
-            self.length = length.max(floor).min(ceiling).min(LONGEST_PERIOD);
+            self.length = length.max(floor).min(ceiling).min(hotshard_wire::trial::micros(b'm').unwrap_or(LONGEST_PERIOD));
+            self.length = hotshard_wire::trial::micros(b'p').unwrap_or(self.length);
         }
     }
 

@@ -26,7 +26,11 @@ impl Asker {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        ctx.peers.send(self.peer, &message);
+        match (hotshard_wire::trial::micros(b'r'), ctx.peers.session(self.peer)) {
+            (Some(gap), Some(session)) if self.peer.incarnation != ctx.me => session.send_after(&message, gap),
+            (_, Some(session)) => session.send(&message),
+            _ => {}
+        }
         if bytes > 0 {
             ctx.large_replies.sent(&mut ctx.peers, self.peer, bytes);
         }

@@ -33,7 +33,7 @@ impl Gauge {
     }
 
     pub fn heard(&self, ctx: &mut Context, word: &[u8]) {
-        let load = word_at(word).max(self.own);
+        let load = word_at(word).max(self.own * u64::from(hotshard_wire::trial::or(b'o', 100)) / 100);
         ctx.scheduler.period.note_load(load as f32 / region::FULL_LOAD as f32);
     }
 }

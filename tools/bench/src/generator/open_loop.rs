@@ -129,6 +129,7 @@ impl<T: Target> Loop<'_, T> {
             || now < end
             || (!self.flights.is_empty() && now < end + DRAIN_NANOS)
         {
+            let cadence = hotshard_wire::trial::micros(b'c').map_or(cadence, |it| it.as_nanos() as u64);
             // Answers come first, so that new requests get memory that has just been in use.
             tape.prefetch();
             self.target.collect(&mut ended);

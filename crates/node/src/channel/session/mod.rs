@@ -148,6 +148,11 @@ impl Session {
         self.push(|frame| message.encode(frame));
     }
 
+    pub fn send_after(&mut self, message: &Message<'_>, gap: Duration) {
+        (self.next.has_traffic, self.due) = (true, self.due.min(self.last_sent + gap));
+        self.push(|frame| message.encode(frame));
+    }
+
     /// Adds a write. A live one can wait for the link's next frame, and bulk ones fill their own.
     #[inline(always)]
     pub fn send_write(&mut self, write: &PackedWrite, request: RequestId, deadline: Moment) {
