@@ -76,7 +76,7 @@ impl Helm {
             }
             match Moment(until) - Moment(boot_nanos()) {
                 Duration::ZERO => _ = self.lent_until.compare_exchange(until, 0, Relaxed, Relaxed),
-                left => thread::park_timeout(left.min(standby())),
+                left => thread::park_timeout(left.min(STANDBY)),
             }
         }
     }
@@ -116,14 +116,14 @@ impl Helm {
         let until = Moment(boot_nanos()) + wait;
         self.driver.store(this_thread(), Relaxed);
         let _ = TAKEN.try_with(|taken| taken.replace(Arc::downgrade(self)));
-        if self.lent_until.swap((until + standby()).0, Relaxed) == 0 {
+        if self.lent_until.swap((until + STANDBY).0, Relaxed) == 0 {
             shared.wake();
         }
         let mut engine = self.engine.try_lock_for(patience);
         if let Some(engine) = &mut engine {
             step(engine, if mailbox.is_filled() { until.before(wait) } else { until });
         }
-        self.lent_until.store((Moment(boot_nanos()) + standby()).0, Relaxed);
+        self.lent_until.store((Moment(boot_nanos()) + STANDBY).0, Relaxed);
     }
 }
 
@@ -134,10 +134,6 @@ pub(crate) fn let_go() {
     {
         helm.give_back();
     }
-}
-
-fn standby() -> Duration {
-    hotshard_wire::trial::micros(b'b').unwrap_or(STANDBY)
 }
 
 /// Zero for one that is ending.

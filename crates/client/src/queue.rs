@@ -98,10 +98,6 @@ impl Queue {
         }
     }
 
-    pub fn has_any(&self) -> bool {
-        self.count.load(Relaxed) > 0
-    }
-
     pub fn room(&self) -> usize {
         MAX_QUEUED.saturating_sub(self.count.load(Relaxed))
     }
