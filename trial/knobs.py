@@ -18,6 +18,26 @@ def turn(pids, setting):
         if os.path.exists(path := f"{folder}/knobs/{pid}"):
             with open(path, "r+b") as file:
                 file.write(struct.pack("26I", *values))
+def pin(setting):
+    """z cores for the servers, y for the coordinators, and groups of g for the nodes."""
+    chosen = {"z": len(CPUS) // 5, "g": 2, "y": 0} | {k: int(v) for k, v in re.findall(r"([gyz])=(\d+)", setting)}
+    rest, apart = CPUS[:-chosen["z"]], CPUS[-chosen["z"]:]
+    control, rest = rest[:chosen["y"]] or rest, rest[chosen["y"]:]
+    count = len(rest) // chosen["g"]
+    groups = [[0, rest[n * len(rest) // count:(n + 1) * len(rest) // count]] for n in range(count)]
+    for it in json.load(open(folder + "/logs/cluster.json"))["processes"]:
+        if it["role"] == "node":
+            group = min(groups, key=lambda group: (group[0] + 1) / len(group[1]))
+            group[0], cpus = group[0] + 1, group[1]
+        else:
+            cpus = [apart[it["index"] % len(apart)]] if it["role"] == "memory-server" else control
+            cpus = apart if it["role"] == "memory-server" and 12 % len(apart) else cpus
+        for thread in os.listdir(f"/proc/{it['pid']}/task"):
+            try:
+                os.sched_setaffinity(int(thread), cpus)
+            except OSError:
+                pass
+CPUS = sorted(os.sched_getaffinity(0))
 def cpu(pids):
     return sum(int(open(f"/proc/{pid}/task/{it}/schedstat").read().split()[0]) for pid in pids for it in os.listdir(f"/proc/{pid}/task"))
 settings = settings.split()
@@ -36,6 +56,8 @@ for line in bench.stderr:
         print(line.strip()[:150])
     if mode == "whole" and (m or line.startswith("Overwrote")) and len(lines) < len(plan):
         turn(os.listdir(folder + "/knobs"), plan[len(lines)])
+        if re.search("[gyz]=", " ".join(plan)):
+            pin(plan[len(lines)])
     if mode == "halves" and line.startswith("Overwrote"):
         nodes = [it["pid"] for it in json.load(open(folder + "/logs/cluster.json"))["processes"] if it["role"] == "node"]
         turn(os.listdir(folder + "/knobs"), settings[0])

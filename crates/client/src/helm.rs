@@ -20,6 +20,8 @@ use crate::shared::Inlet;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
 pub(crate) const STANDBY: Duration = Duration::from_millis(2);
+/// Where rounds are far apart it waits for this many, since each look at the caller costs as much as a turn.
+const STANDBY_PERIODS: u32 = 3;
 /// It tells its CPU time this often, which takes a system call.
 const TELL_EVERY: Duration = Duration::from_millis(5);
 
@@ -32,6 +34,8 @@ pub(crate) struct Helm {
     inlet: Arc<Inlet>,
     /// Until when the node's own thread leaves the engine alone, or zero.
     lent_until: AtomicU64,
+    /// For how long after a caller's step that is, in nanoseconds.
+    standby: AtomicU64,
     /// The [thread](this_thread) that drove last.
     driver: AtomicUsize,
     own: OnceLock<Thread>,
@@ -47,6 +51,7 @@ impl Helm {
             inlet: engine.inlet(),
             engine: Mutex::new(Some(engine)),
             lent_until: AtomicU64::new(0),
+            standby: AtomicU64::new(STANDBY.as_nanos() as u64),
             driver: AtomicUsize::new(0),
             own: OnceLock::new(),
             cpu_nanos: AtomicU64::new(0),
@@ -78,9 +83,13 @@ impl Helm {
             }
             match Moment(until) - Moment(boot_nanos()) {
                 Duration::ZERO => _ = self.lent_until.compare_exchange(until, 0, Relaxed, Relaxed),
-                left => thread::park_timeout(left.min(STANDBY)),
+                left => thread::park_timeout(left.min(self.standby())),
             }
         }
+    }
+
+    fn standby(&self) -> Duration {
+        Duration::from_nanos(self.standby.load(Relaxed))
     }
 
     /// Ends any loan.
@@ -107,18 +116,18 @@ impl Helm {
     }
 
     /// Runs one step on this thread, if it gets the engine within `patience`. While `mailbox` is empty, the
-    /// step may sleep for up to `wait`. Returns when it ended.
+    /// step may sleep for up to `wait`. Returns when it ended, and until when the engine then rests.
     pub fn drive(
         self: &Arc<Self>,
         mailbox: &Mailbox,
         now: Moment,
         wait: Duration,
         patience: Duration,
-    ) -> Moment {
+    ) -> [Moment; 2] {
         let until = now + wait;
         self.driver.store(this_thread(), Relaxed);
         let _ = TAKEN.try_with(|taken| taken.replace(Arc::downgrade(self)));
-        if self.lent_until.swap((until + STANDBY).0, Relaxed) == 0 {
+        if self.lent_until.swap((until + self.standby()).0, Relaxed) == 0 {
             Inlet::wake(&self.inlet);
         }
         let mut engine = self.engine.try_lock_for(patience);
@@ -126,8 +135,11 @@ impl Helm {
             step(engine, if mailbox.is_filled() { until.before(wait) } else { until }, Some(mailbox));
         }
         let ended = Moment(boot_nanos());
-        self.lent_until.store((ended + STANDBY).0, Relaxed);
-        ended
+        let running = engine.as_deref().and_then(Option::as_ref);
+        let standby = STANDBY.max(running.map_or(Duration::ZERO, Engine::period) * (hotshard_wire::trial::or(b'b', STANDBY_PERIODS + 1) - 1));
+        self.standby.store(standby.as_nanos() as u64, Relaxed);
+        self.lent_until.store((ended + standby).0, Relaxed);
+        [ended, running.map_or(ended, Engine::rests_until)]
     }
 }
 

@@ -67,6 +67,8 @@ pub struct Pipeline {
     /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
+    /// The node that it has driven needs no turn before this.
+    rests_until: Moment,
     habits: Habits,
     catching_up: CatchingUp,
     flow: Option<Flow>,
@@ -128,6 +130,7 @@ impl Pipeline {
             alarm: None,
             answered: Vec::new(),
             drove: false,
+            rests_until: Moment(0),
             habits: Habits::default(),
             catching_up: CatchingUp::default(),
             flow: Some(Flow::default()),
@@ -283,6 +286,24 @@ impl Pipeline {
         self.pass(span, false);
     }
 
+    /// Flushes, and sleeps until the node needs its next turn, if this thread does the node's work and the node
+    /// is gathering requests. Otherwise it returns false at once.
+    ///
+    /// Jobs that are submitted before the next [`wait`](Self::wait) or [`drive`](Self::drive) join that turn, so a
+    /// loop that can choose when to take its input wakes only as often as the node does.
+    pub fn rest(&mut self) -> bool {
+        self.flush();
+        let now = clock::moment();
+        let left = self.rests_until - now;
+        if !left.is_zero() {
+            self.habits.come(now, || self.store.helm().threads());
+            self.catching_up.skips(left, now);
+            thread::sleep(left);
+            self.habits.leave(clock::moment());
+        }
+        !left.is_zero()
+    }
+
     fn pass(&mut self, span: Duration, ends_at_result: bool) {
         self.disarm();
         self.flush();
@@ -320,13 +341,21 @@ impl Pipeline {
         }
     }
 
-    /// [Drives](crate::helm::Helm::drive) the node, unless this thread is [catching up](crate::catching_up).
+    /// [Drives](crate::helm::Helm::drive) the node, unless it rests for longer than the `wait`, or this thread is
+    /// [catching up](crate::catching_up).
     fn turn(&mut self, wait: Duration, patience: Duration) {
         self.drove = true;
         let began = clock::moment();
-        if !self.catching_up.skips(wait, began) {
-            let ended = self.store.helm().drive(&self.mailbox, began, wait, patience);
+        if self.catching_up.skips(wait, began) {
+            return;
+        }
+        hotshard_link::follow_slice_knob();
+        if began + wait >= self.rests_until || hotshard_wire::trial::knob(b'l') == 1 {
+            let [ended, rests_until] = self.store.helm().drive(&self.mailbox, began, wait, patience);
             self.catching_up.turned(began, ended);
+            self.rests_until = rests_until;
+        } else if !self.mailbox.is_filled() {
+            thread::sleep(wait);
         }
     }
 
@@ -339,13 +368,14 @@ impl Pipeline {
 
     fn stop_driving(&mut self) {
         if std::mem::take(&mut self.drove) {
+            self.rests_until = Moment(0);
             self.store.helm().give_back();
         }
         let_go();
     }
 
-    /// Flushes, and does one turn of the node's work on this thread. If there is none it may sleep
-    /// for up to `wait`, until there is.
+    /// Flushes, and does one turn of the node's work on this thread. If there is none, or the node is
+    /// gathering requests, it may sleep for up to `wait`, until there is.
     ///
     /// This is for an event loop that has to share one core with the node. The node's own thread
     /// rests while the calls keep coming, and takes over at [`arm`](Self::arm) or 2 ms after the

@@ -143,7 +143,7 @@ impl<T: Target> Loop<'_, T> {
             let is_dense = due < now + cadence || now < last_turn + cadence;
             if !(worked && is_dense) {
                 self.target.sleep(left(due));
-            } else if started < MOST_IN_A_TURN {
+            } else if started < hotshard_wire::trial::or(b'n', 64) as usize {
                 self.target.nap(left(now + cadence), &mut ended);
             }
             last_turn = now;
@@ -172,7 +172,7 @@ impl<T: Target> Loop<'_, T> {
     /// Returns how many requests it started.
     #[inline(never)]
     fn start_due(&mut self, tape: &mut Tape<'_>, now: u64) -> usize {
-        let due = tape.take_due(now, MOST_IN_A_TURN, self.judge.ledger());
+        let due = tape.take_due(now, hotshard_wire::trial::or(b'n', 64) as usize, self.judge.ledger());
         let updates =
             due.clone().filter(|(it, _)| it.sort == Sort::Update).map(|(_, it)| it[0].key);
         self.judge.prefetch_puts(updates.filter(|key| key.kind != Kind::Budget).map(|key| key.id));

@@ -126,6 +126,9 @@ impl Target for Embedded {
     }
 
     fn sleep(&mut self, most: Duration) {
+        if hotshard_wire::trial::knob(b'l') == 0 && self.pipeline.rest() {
+            return;
+        }
         match self.caller {
             Caller::Pipeline => self.pipeline.wait(most),
             Caller::Drive => self.pipeline.drive(most),
@@ -135,6 +138,9 @@ impl Target for Embedded {
     }
 
     fn nap(&mut self, span: Duration, ended: &mut Vec<(u64, Done)>) {
+        if hotshard_wire::trial::knob(b'l') == 0 && self.pipeline.rest() {
+            return;
+        }
         let until = Instant::now() + span;
         while let Some(left) = until.checked_duration_since(Instant::now()) {
             match self.caller {

@@ -32,19 +32,30 @@ impl<T: Token> Pool<T> {
             }
             if row.is_none() {
                 self.servers.remove(at);
+                self.positions = self.servers.iter().map(|it| it.id).zip(0..).collect();
             }
         }
         for (&id, row) in &map.servers {
             if self.position(id).is_none() {
                 let mut server = Server::new(id, now);
                 server.up = row.up;
-                self.servers.push(server);
+                self.add(server);
             }
         }
         self.servers.iter_mut().for_each(|server| server.version = map.version);
     }
 
+    pub(super) fn add(&mut self, server: Server<T>) {
+        self.positions.insert(server.id, self.servers.len());
+        self.servers.push(server);
+    }
+
+    /// As [`find`](Self::find), for a link whose handshake is done.
     #[inline]
+    pub fn find_open(&self, link: LinkId) -> Option<usize> {
+        self.position(*self.by_link.get(&link)?).filter(|&at| self.servers[at].dial.is(link))
+    }
+
     pub fn find(&self, link: LinkId) -> Option<usize> {
         self.servers.iter().position(|server| server.dial.is(link))
     }
@@ -65,6 +76,9 @@ impl<T: Token> Pool<T> {
             return self.close(at, now, links);
         }
         self.servers[at].dial.opened(link, links);
+        let id = self.servers[at].id;
+        self.by_link.retain(|_, other| *other != id && self.positions.contains_key(other));
+        self.by_link.insert(link, id);
         let mut reads = vec![Verb::Read { offset: 0, length: verb::HEAD as u32 }; OPENING_READS];
         reads[0] = self.fence_read();
         self.servers[at].push(&reads, T::HEARTBEAT);

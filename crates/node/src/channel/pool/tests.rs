@@ -8,7 +8,7 @@ impl Pool<Purpose> {
     pub fn add_healthy(&mut self, id: ServerId) {
         let mut server = Server::new(id, Moment::default());
         server.ready = true;
-        self.servers.push(server);
+        self.add(server);
     }
 
     /// Takes the tokens and the encoded verbs of a server's only frame, as if that had never been begun.

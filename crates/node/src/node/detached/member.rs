@@ -95,6 +95,7 @@ impl Node {
     pub(in crate::node) fn review_reader(&mut self) {
         let (ctx, lender, steward) = (&self.ctx, &mut self.lender, &self.life.steward);
         let Some(least) = lender.least_changes else { return };
+        let least = u64::from(hotshard_wire::trial::or(b't', least as u32));
         let Counters { writes_served, relocations, expirations, repaired_bytes, .. } = ctx.counters;
         let changes = writes_served + relocations + expirations + repaired_bytes / BYTES_FOR_CHANGE;
         let (before, rate) = &mut lender.changes;
