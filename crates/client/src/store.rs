@@ -56,6 +56,7 @@ impl Store {
         let may_steward = !config.no_shards && config.memory_budget > 0;
         let node_config = node::Config {
             address: advertised.unwrap_or_default(),
+            redis_address: config.redis_address,
             coordinators: config.coordinators,
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,
@@ -191,7 +192,8 @@ impl Drop for Inner {
         self.shared.order(|orders| orders.stop = true);
         // A waker can hold the last handle, and wakers are dropped on the engines' own threads.
         let is_own = self.threads.iter().any(|it| it.thread().id() == thread::current().id());
-        if !is_own && !self.threads.is_empty() && self.shared.wait_for(Phase::Left, LAST_HAND_OVER) {
+        if !is_own && !self.threads.is_empty() && self.shared.wait_for(Phase::Left, LAST_HAND_OVER)
+        {
             // A panic there was reported when it happened.
             self.threads.drain(..).for_each(|thread| _ = thread.join());
         }

@@ -166,6 +166,7 @@ impl World {
         // A guest has either no memory at all, or memory for copies only.
         let no_shards = is_guest && self.setup.nodes > 3;
         let config = Config {
+            redis_address: None,
             address: Host::Node(n).to_string(),
             coordinators: (0..COORDINATORS).map(|c| Host::Coordinator(c).to_string()).collect(),
             memory_budget: if is_guest && !no_shards { 0 } else { self.setup.node_memory },
@@ -217,7 +218,8 @@ impl World {
     /// Whether this thread of the node can take a step now.
     fn runs(&self, n: usize, half: Half) -> bool {
         let spared = Some((half, self.paused_until(Host::Node(n))));
-        self.is_running(Host::Node(n)) || self.nodes[n].as_ref().is_some_and(|it| it.spared == spared)
+        self.is_running(Host::Node(n))
+            || self.nodes[n].as_ref().is_some_and(|it| it.spared == spared)
     }
 
     /// Gives a turn to each of the node's threads that is due.

@@ -4,6 +4,7 @@ pub mod asker;
 mod damage;
 pub mod large_replies;
 mod mend;
+pub mod placeholder;
 pub mod proof;
 pub mod purpose;
 pub mod tokens;
@@ -222,7 +223,8 @@ impl Context {
         if slot.is_lost() {
             return Err(Unreadable::Lost);
         }
-        let length = slot.size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
+        let length =
+            slot.own().size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
         self.read_span(Span { segment: slot.segment(), offset: slot.offset(), length }, reader)
     }
 
