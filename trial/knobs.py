@@ -4,7 +4,7 @@
 knobs.py whole TIMES 'RATE:p=2000,l=2 RATE:' BINARY ARG...   one run for each setting, TIMES over
 knobs.py halves RATE 'BASE l=2 c=1000' BINARY ARG...         half of the nodes have each setting, and change sides
 """
-import json, os, random, re, shutil, statistics, struct, subprocess, sys, tempfile, time
+import json, math, os, random, re, shutil, statistics, struct, subprocess, sys, tempfile, time
 
 mode, first, settings, *command = sys.argv[1:]
 folder = tempfile.mkdtemp(dir=os.environ.get("OUT"))
@@ -41,7 +41,14 @@ CPUS = sorted(os.sched_getaffinity(0))
 def cpu(pids):
     return sum(int(open(f"/proc/{pid}/task/{it}/schedstat").read().split()[0]) for pid in pids for it in os.listdir(f"/proc/{pid}/task"))
 settings = settings.split()
-if mode == "whole":
+if mode == "factors":
+    levels = [it.split("|") for it in settings]
+    columns = [random.sample(it * int(first), len(it) * int(first)) for it in levels]
+    drawn = [[column[n] for column in columns] for n in range(int(first))]
+    plan = [it[0] + ":" + ",".join(it[1:]) for it in drawn]
+    flags, mode = ["--rates", ",".join(it[0] for it in drawn)], "whole"
+elif mode == "whole":
+    levels = None
     plan = [it for _ in range(int(first)) for it in random.sample(settings, len(settings))]
     flags = ["--rates", ",".join(it.split(":")[0] for it in plan)]
 else:
@@ -79,6 +86,30 @@ for line in bench.stderr:
 bench.wait()
 if mode == "halves":
     print(*lines)
+elif levels:
+    runs = json.load(open(folder + "/report"))["runs"]
+    rows = [[math.log(min(float(line[n]), most)) for n, most in ((1, 15), (2, 40), (3, 120), (4, 99))] + [math.log(run["nodes"]["period_ms"])] for line, run in zip(lines, runs)]
+    drawn = [[*it, n // 12] for n, it in enumerate(drawn)]
+    fits = []
+    for column in zip(*rows):
+        left, effects = list(column), {}
+        for _ in range(30):
+            for nth in range(len(levels) + 1):
+                for level in {it[nth] for it in drawn}:
+                    own = [n for n in range(len(left)) if drawn[n][nth] == level]
+                    mean = statistics.mean(left[n] for n in own)
+                    effects[nth, level] = effects.get((nth, level), 0) + mean
+                    for n in own:
+                        left[n] -= mean
+        fits.append((effects, statistics.stdev(left)))
+    print("p50 p99 update cores period; means", *(f"{math.exp(statistics.mean(it)):.2f}" for it in zip(*rows)), "strays", *(f"{100 * it:.0f}" for _, it in fits), "of", len(rows))
+    for nth, all in enumerate(levels):
+        for level in all[1:]:
+            print(level, *(f"{100 * (it.get((nth, level), 0) - it.get((nth, all[0]), 0)):+.0f}" for it, _ in fits), end="; ")
+    print("\nbest:")
+    for rate in levels[0]:
+        for p99, line, setting in sorted((float(line[2]), line, it) for line, it in zip(lines, plan) if it.startswith(rate + ":"))[:2]:
+            print(*line[1:], re.sub(r",+", ",", setting.replace("-", "")))
 else:
     runs = json.load(open(folder + "/report"))["runs"]
     seconds = float(command[command.index("--duration") + 1])
