@@ -298,7 +298,7 @@ impl Pipeline {
         if !left.is_zero() {
             self.habits.come(now, || self.store.helm().threads());
             self.catching_up.skips(left, now);
-            thread::sleep(left);
+            self.rest_for(left);
             self.habits.leave(clock::moment());
         }
         !left.is_zero()
@@ -350,13 +350,21 @@ impl Pipeline {
             return;
         }
         hotshard_link::follow_slice_knob();
-        if began + wait >= self.rests_until || hotshard_wire::trial::knob(b'l') == 1 {
+        let wait = if self.mailbox.is_filled() { Duration::ZERO } else { wait };
+        if began + wait >= self.rests_until || hotshard_wire::trial::knob(b'l') == 1 || !self.rest_for(wait) {
             let [ended, rests_until] = self.store.helm().drive(&self.mailbox, began, wait, patience);
             self.catching_up.turned(began, ended);
             self.rests_until = rests_until;
-        } else if !self.mailbox.is_filled() {
-            thread::sleep(wait);
         }
+    }
+
+    /// Says whether the node rests on.
+    fn rest_for(&mut self, span: Duration) -> bool {
+        let rests_on = self.store.helm().rest(span);
+        if !rests_on {
+            self.rests_until = Moment(0);
+        }
+        rests_on
     }
 
     fn disarm(&mut self) {
