@@ -40,3 +40,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [shared-reads](shared-reads.md) | 2027-01-10 | One read for all lookups of a changed hot record, copies of keys with ids, and a shortcut to absence that is wrong. |
 | [transport](transport.md) | 2027-01-10 | Reno, cubic, BBR, QUIC and datagrams on lossy links and on loopback, and what TLS would cost. |
 | [a-period-that-follows-load](a-period-that-follows-load.md) | 2027-01-10 | How servers tell their load, rounds that wait for answers, replies at once, and what each gained and cost. |
+| [fewer-wakes](fewer-wakes.md) | 2027-01-10 | What a wake costs a crowded bidder, callers that rest with their node, and a cycle that counts its replies' frames. |
