@@ -17,8 +17,8 @@ const IDLE: f64 = 1e9;
 /// The thread's load is that of about this long. Requests come in bursts of a few milliseconds, and by a longer
 /// mean each burst would carry its share of background work, and the gaps would go unused.
 const LATELY: Duration = Duration::from_millis(1);
-/// Frames fill a thread up to the first of these loads even if it has little to do. The period keeps a busy one near the second.
-const LOADS: (f64, f64) = (0.6, 0.9);
+/// Frames alone fill a thread up to a load of 0.6, and the period keeps a busy one near 0.9.
+const CROWDED: f64 = 0.75;
 /// The weight of the last reading of a load.
 const LATEST: f64 = 0.25;
 /// All work counts against both rates, of which one may be far lower. That is owed for no longer than a burst of requests takes.
@@ -79,6 +79,8 @@ impl Budget {
 
     /// Gives a class so many bytes a second.
     pub fn assure(&mut self, class: Class, bytes_per_second: u64, borrows: bool) {
+        // Copying ends the risk of a loss, so only cleaning gives way on a crowded host.
+        let borrows = borrows && (matches!(class, Class::Repair) || self.load < CROWDED);
         let share = &mut self.shares[class as usize];
         (share.assured, share.borrows) = (bytes_per_second, borrows);
     }
@@ -95,8 +97,7 @@ impl Budget {
             share.pace.spend(self.since, bytes, share.assured);
         }
         // Latency rises ever faster with a thread's load, so the rate falls faster than in proportion.
-        let strain = (self.busy.0 / BUSY).max((self.load - LOADS.0) / (LOADS.1 - LOADS.0));
-        let spare = IDLE * (1.0 - strain).max(0.0).powi(2);
+        let spare = IDLE * (1.0 - self.busy.0 / BUSY).max(0.0).powi(2);
         if self.spare.free_at() <= now + LONGEST_DEBT {
             self.spare.spend(self.since, bytes, GENTLE.max(spare as u64));
         }

@@ -83,8 +83,10 @@ The copier's ceiling took any excess over the shortest round trip for a queue. I
 Relocations had a window of their own kind, with a second one for what clients store, and five cases. They now go by the log's window, which already knows the links: one of it, or four for what the free room calls for.
 With two in place of four, the slow links' tests had half again as many maps with no room.
 
-Both classes borrow by one rule. It has the thread's last millisecond as before, and the load that sets the period, which shows crowded hosts and busy servers.
-In the timed runs nothing was borrowed above a load of 0.6. The scenario `repair` was then short of a replica for 2.6 to 2.9 s, against 1.05 before and its limit of 2. Borrowing now fades between 0.6 and 0.9.
+At first both classes borrowed by one rule. It had the thread's last millisecond as before, and the load that sets the period, which shows crowded hosts and busy servers.
+In the timed runs nothing was borrowed above a load of 0.6. The scenario `repair` was then short of a replica for 2.6 to 2.9 s, against 1.05 before and its limit of 2.
+Borrowing that faded between 0.6 and 0.9 still took 1.6 to 2.2 s. So that rule lost: copying borrows whatever the load, as it did before, and only cleaning gives way, above 0.75.
+Ten runs on crowded cores then took 0.8 to 1.1 s, but for two of 1.9 and 2.1, which were not traced. The code from before these changes took 1.1 to 1.6 s there.
 
 Bulk writes, expiry, and the loads and rebuilds of tables still have paces of their own.
 
