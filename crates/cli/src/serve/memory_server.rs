@@ -23,7 +23,7 @@ pub struct Args {
     /// The size of the region, such as 256GiB
     #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
     memory: u64,
-    /// Where nodes and coordinators connect [default: 0.0.0.0:7200 with a secret, else 127.0.0.1:7200]
+    /// Where nodes and coordinators connect [default: port 7200 on every address with a secret, else on 127.0.0.1]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     #[command(flatten)]

@@ -75,7 +75,8 @@ impl Process {
     /// Where to listen, once that is free. By default, other hosts can connect only if the secret
     /// guards the port.
     fn address(&self, given: Option<SocketAddr>, port: u16) -> SocketAddr {
-        let ip = if self.secret.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+        let ip =
+            if self.secret.is_some() { ports::everywhere() } else { Ipv4Addr::LOCALHOST.into() };
         let address = given.unwrap_or((ip, port).into());
         ports::wait_until_free(address, &self.stop);
         address

@@ -4,7 +4,7 @@
 //! started at once finds them taken. With a large region that lasts for seconds.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
@@ -20,6 +20,19 @@ pub fn wait_until_free(address: SocketAddr, stop: &Stop) {
         tracing::warn!(%address, "the port is in use; waiting up to {PATIENCE:?} for it");
         let give_up = Instant::now() + PATIENCE;
         stop.wait_unless(|| !is_taken() || Instant::now() >= give_up);
+    }
+}
+
+/// Every address of this host. That includes IPv6 if one socket can take both families.
+pub fn everywhere() -> IpAddr {
+    let has_both = || {
+        let socket = Socket::new(Domain::IPV6, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into())?;
+        io::Result::Ok(!socket.only_v6()?)
+    };
+    match has_both() {
+        Ok(true) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 
 use hotshard_cluster::{PortRange, Role, Signal};
 
@@ -60,4 +60,17 @@ fn a_caller_that_says_nothing_does_not_keep_a_coordinators_port() {
         TcpStream::connect(local.cluster.process(Role::Coordinator, 0).address).unwrap();
     silent.set_read_timeout(Some(PATIENCE)).unwrap();
     silent.read_to_end(&mut Vec::new()).expect("the coordinator closes it");
+}
+
+#[test]
+fn a_name_is_served_on_both_ip_families_once_there_is_a_secret() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(1).unwrap());
+    let port = ports.first();
+    let line = "coordinator --id 0 --data data --memory-servers localhost:1 --coordinators";
+    let mut command = hotshard(line.split(' '));
+    command.arg(format!("localhost:{port}")).env("HOTSHARD_SECRET", "a secret that is long enough");
+    let _coordinator = Running::start(command.current_dir(&dir));
+    eventually("it listens", || TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
+    assert_eq!(TcpStream::connect((Ipv6Addr::LOCALHOST, port)).is_ok(), has_ipv6);
 }

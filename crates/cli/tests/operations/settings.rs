@@ -9,7 +9,7 @@ use std::path::Path;
 use hotshard_cluster::{Cluster, PortRange, Role, Signal, Spec, http_get};
 use redis::Commands;
 
-use crate::support::{PROGRAM, Running, eventually, fails, hotshard, succeeds};
+use crate::support::{Local, PROGRAM, Running, eventually, fails, hotshard, succeeds};
 
 const SECRET: &str = "a-secret-that-must-not-show";
 const PASSWORD: &str = "a-password-that-must-not-show";
@@ -197,4 +197,19 @@ fn a_coordinator_needs_only_to_pass_through_the_parent_of_its_folder() {
         hotshard(["status", "--coordinators", &own]).output().unwrap().status.success()
     });
     set_mode(0o700);
+}
+
+#[test]
+fn a_coordinator_says_that_a_changed_number_of_shards_has_no_effect() {
+    let mut local = Local::start();
+    let first = local.cluster.process(Role::Coordinator, 0).clone();
+    local.cluster.kill(Role::Coordinator, 0).unwrap();
+    let mut arguments = first.command[1..].to_vec();
+    let flag = arguments.iter().position(|it| it == "--shards").unwrap();
+    arguments[flag + 1] = "128".into();
+    let log = local.path("again.log");
+    let _again = Running::start(hotshard(arguments).stderr(fs::File::create(&log).unwrap()));
+    let warning = "--shards is 128, but the cluster was created with 64";
+    eventually("it says so", || fs::read_to_string(&log).unwrap().contains(warning));
+    assert!(!fs::read_to_string(first.log).unwrap().contains("was created with"));
 }

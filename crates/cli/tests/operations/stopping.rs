@@ -128,8 +128,8 @@ fn a_server_that_was_drained_or_removed_stops_at_the_first_signal() {
 
 #[test]
 fn a_hangup_ends_no_server() {
-    let mut local = Local::start();
-    let roles = [SERVER, Role::Coordinator, Role::Node];
+    let mut local = Local::with(|spec| spec.ledger = vec!["budget:".into()]);
+    let roles = [SERVER, Role::Coordinator, Role::Node, Role::Ledger];
     roles.iter().for_each(|&role| local.cluster.signal(role, 0, Signal::HUP).unwrap());
     let content = local.fill(20_000);
     for role in roles {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use hotshard_cluster::{Manifest, PortRange, Role, Signal, Spec};
 use redis::Commands;
@@ -10,7 +11,7 @@ use rustix::process::{Pid, kill_process, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Running, connect, eventually, fails, hotshard, succeeds};
+use crate::support::{PROGRAM, Running, connect, eventually, fails, hotshard, succeeds};
 
 struct Place {
     dir: TempDir,
@@ -83,6 +84,20 @@ fn up_serves_stops_on_a_signal_and_starts_empty_in_a_used_folder() {
         assert!(up.stop(signal));
         assert!(all_ended(&manifest));
     }
+}
+
+#[test]
+fn under_nohup_a_hangup_is_ignored() {
+    let place = Place::new();
+    let mut command = Command::new("nohup");
+    command.arg(PROGRAM).args(place.up_command().get_args()).current_dir(&place.dir);
+    let mut up = Running::start(command.stdout(Stdio::null()));
+    eventually("it serves", || Manifest::read(&place.dir.path().join("hotshard-local")).is_ok());
+    kill_process(Pid::from_child(&up.0), Signal::HUP).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(up.0.try_wait().unwrap().is_none());
+    assert_eq!(place.redis(0).exists("greeting"), Ok(false));
+    assert!(up.stop(Signal::TERM));
 }
 
 #[test]

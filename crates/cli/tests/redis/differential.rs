@@ -1,6 +1,7 @@
 //! The same commands go to a cluster and to a real Valkey, and must get the same bytes back.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{BufRead, BufReader, Cursor};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -16,15 +17,18 @@ use crate::rig::{Raw, Rig};
 /// How far two servers' times to live may differ, since each ran the command at its own moment.
 const TTL_SLACK_SECONDS: i64 = 60;
 
-struct Valkey {
+pub struct Valkey {
     process: Child,
     socket: PathBuf,
 }
 
 impl Valkey {
-    fn start(rig: &Rig) -> Self {
+    /// It keeps its users in the file `users` of the rig's folder.
+    pub fn start(rig: &Rig) -> Self {
         let socket = rig.folder.path().join("valkey.sock");
+        File::options().create(true).append(true).open(rig.folder.path().join("users")).unwrap();
         let process = Command::new("valkey-server")
+            .args(["--aclfile", "users"])
             .args(["--port", "0", "--save", "", "--databases", "1", "--unixsocket"])
             .arg(&socket)
             .current_dir(rig.folder.path())
@@ -39,7 +43,7 @@ impl Valkey {
         valkey
     }
 
-    fn raw(&self) -> Raw<UnixStream> {
+    pub fn raw(&self) -> Raw<UnixStream> {
         Raw(BufReader::new(UnixStream::connect(&self.socket).unwrap()))
     }
 }

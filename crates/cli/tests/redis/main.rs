@@ -11,3 +11,4 @@ mod differential;
 mod guards;
 mod random;
 mod rig;
+mod rights;

@@ -79,7 +79,7 @@ pub const FIELD_EXPIRY_FORMS: &[&str] = &[
     "HPEXPIRETIME key fields",
 ];
 
-const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
+pub const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
 const VALUES: [&[u8]; 5] = [b"", b"x", b"y", b"1", b"line\r\nbreak"];
 const FIELDS: [&[u8]; 4] = [b"f", b"7", b"", b"\xfe\r\n"];
 const FRACTIONS: &str = "0.1 -2.5 3 1e3 .5 inf nan x 1e5000";
@@ -104,7 +104,7 @@ pub fn commands(rng: &mut Rng, forms: &[&str]) -> Vec<Words> {
     all
 }
 
-fn command(rng: &mut Rng, forms: &[&str], keys: &[&[u8]]) -> Words {
+pub fn command(rng: &mut Rng, forms: &[&str], keys: &[&[u8]]) -> Words {
     let mut form = rng.choice(forms).unwrap().split(' ');
     let name = form.next().unwrap();
     let mut words = vec![if rng.bool() { name.into() } else { name.to_lowercase().into() }];

@@ -113,11 +113,13 @@ pub fn start(
         let (inbox, messages) = mpsc::channel(MESSAGES);
         tokio::spawn(proposer::propose_all(raft.clone(), proposed, shared.monitor.clone()));
         let configured = config.servers.clone();
+        let asked_shape = Some((config.shards, config.segment_bytes));
         let control = Control::new(seed, config, state, clock::now());
         let counter =
             Counter { runtime, grantor: control.grantor(), shared: shared.clone(), inbox };
         let desk = Desk {
             configured,
+            asked_shape,
             raft,
             replay: Duration::ZERO,
             control,
@@ -140,6 +142,8 @@ struct Desk {
     control: Control,
     /// The memory servers that the configuration names.
     configured: Vec<String>,
+    /// Its number of shards and size of segments, until they have been compared with the cluster's.
+    asked_shape: Option<(u32, u32)>,
     raft: Raft,
     /// The time that entries have taken since it last asked for a snapshot.
     replay: Duration,
@@ -196,8 +200,26 @@ impl Desk {
                 lineup::follow_pool(&self.shared, self.control.state(), pool.clone());
                 self.shared.era.follow(pool);
                 self.shared.fitness.reach.follow(self.control.state(), &self.configured);
+                self.compare_shape();
             }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
+        }
+    }
+
+    /// A difference does not stop it, since a mistaken flag on every coordinator would stop the cluster.
+    fn compare_shape(&mut self) {
+        let settings = &self.control.state().map().settings;
+        let Some(asked) = self.asked_shape.take_if(|_| settings.cluster != 0) else { return };
+        for (flag, asked, kept) in [
+            ("--shards", asked.0, settings.shards),
+            ("--segment-size", asked.1, settings.segment_bytes),
+        ] {
+            if asked != kept {
+                tracing::warn!(
+                    "{flag} is {asked}, but the cluster was created with {kept} and keeps that: \
+                     to change it, load a dump into a new cluster"
+                );
+            }
         }
     }
 

@@ -32,6 +32,10 @@ pub struct Need {
 impl Need {
     pub const READ: Self = Self { read: true, write: false };
     pub const BOTH: Self = Self { read: true, write: true };
+
+    fn with(self, other: Self) -> Self {
+        Self { read: self.read || other.read, write: self.write || other.write }
+    }
 }
 
 struct Pattern {
@@ -81,14 +85,12 @@ impl Rights {
         (!self.commands.contains(name)).then_some(name)
     }
 
+    /// As in Valkey, one pattern must meet the whole need.
     pub fn allows(&self, key: &[u8], need: Need) -> bool {
-        let is_met = |allows: fn(Need) -> bool| {
-            let mut patterns = self.patterns.iter().filter(|pattern| allows(pattern.allows));
-            !allows(need)
-                || patterns
-                    .any(|it| it.text == "*" || it.glob.as_ref().is_some_and(|it| it.matches(key)))
-        };
-        is_met(|it| it.read) && is_met(|it| it.write)
+        self.patterns
+            .iter()
+            .filter(|it| it.allows.with(need) == it.allows)
+            .any(|it| it.text == "*" || it.glob.as_ref().is_some_and(|it| it.matches(key)))
     }
 
     pub(super) fn follow(&mut self, rule: &str) -> Result<(), String> {
@@ -102,6 +104,12 @@ impl Rights {
             ("allchannels" | "resetchannels" | "sanitize-payload" | "skip-sanitize-payload", _)
             | ("alldbs" | "clearselectors", _)
             | (_, Some(("&", _))) => {}
+            ("+select|0", _) => self.follow("+select")?,
+            (list, _) if list == "resetdbs" || list.starts_with("db=") => {
+                if !list.split(['=', ',']).any(|number| number == "0") {
+                    return Err("leaves out database 0, the only one that this server has".into());
+                }
+            }
             (_, Some(("+", name))) => self.commands.extend(commands_named(name)?),
             (_, Some(("-", name))) => {
                 commands_named(name)?.iter().for_each(|it| _ = self.commands.remove(it))
@@ -132,6 +140,10 @@ impl Rights {
     }
 
     fn add_pattern(&mut self, text: &str, allows: Need) {
+        if let Some(same) = self.patterns.iter_mut().find(|it| it.text == text) {
+            same.allows = same.allows.with(allows);
+            return;
+        }
         self.patterns.push(Pattern {
             text: text.into(),
             glob: Glob::new(text.as_bytes(), MAX_KEY),

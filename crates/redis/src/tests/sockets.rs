@@ -153,6 +153,8 @@ fn a_renewed_certificate_is_served_after_a_reload_and_a_mismatched_one_is_not() 
             .to_string()
             .contains("belongs to no certificate")
     );
+    fs::write(&tls.certificate, &new_certificate[..new_certificate.len() / 2]).unwrap();
+    assert!(rig.server.reload(None, None).unwrap_err().to_string().contains("cut short"));
     assert_eq!(over_tls(&rig, &old_trust).ask("PING"), "+PONG");
 
     // As Notepad saves it, and with the server's own certificate last.

@@ -119,7 +119,9 @@ fn a_file_that_cannot_be_followed_is_refused_with_its_line() {
         ("user a -dell", "unknown command \"dell\""),
         ("user a -@wirte", "unknown category"),
         ("user a +@absent", "unknown category"),
-        ("user a +select|0", "unknown command"),
+        ("user a +select|1", "unknown command"),
+        ("user a db=1,10", "database 0"),
+        ("user a resetdbs", "database 0"),
         ("user a #12", "64 hexadecimal"),
         ("user a >x <y", "does not have"),
         ("user a %X~*", "%R~"),
@@ -149,4 +151,12 @@ fn a_user_with_no_password_is_refused_where_a_password_is_needed() {
         assert!(matches!(config(text, "0.0.0.0:0").check(false), Err(ServeError::OpenUser(_))));
     }
     assert!(config("user guest off nopass", "0.0.0.0:0").check(true).is_ok());
+}
+
+#[test]
+fn a_user_may_be_held_to_the_first_database() {
+    let users = Users::parse("user a on >p ~* db=0,3 -@all +select|0 +get").unwrap();
+    let rig = Rig::with(|config| config.users = Some(users)).unwrap();
+    let mut client = logged_in(&rig, "a p");
+    assert_eq!([client.ask("SELECT 0"), client.ask("GET key")], ["+OK", "nil"]);
 }

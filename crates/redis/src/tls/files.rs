@@ -79,9 +79,7 @@ fn read_pem(path: &Path) -> Result<String, String> {
 fn read_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>, String> {
     let chain =
         Result::<Vec<_>, _>::from_iter(CertificateDer::pem_slice_iter(read_pem(path)?.as_bytes()));
-    Some(chain.map_err(|error| error.to_string())?)
-        .filter(|it| !it.is_empty())
-        .ok_or(NO_CERTIFICATE.into())
+    Some(chain.map_err(describe)?).filter(|it| !it.is_empty()).ok_or(NO_CERTIFICATE.into())
 }
 
 fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, String> {
@@ -89,6 +87,13 @@ fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, String> {
     PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|error| match error {
         _ if text.contains("ENCRYPTED") => ENCRYPTED_KEY.into(),
         pem::Error::NoItemsFound => NO_KEY.into(),
-        error => error.to_string(),
+        error => describe(error),
     })
+}
+
+fn describe(error: pem::Error) -> String {
+    match error {
+        pem::Error::MissingSectionEnd { .. } => "it is cut short, with no `-----END` line".into(),
+        error => error.to_string(),
+    }
 }

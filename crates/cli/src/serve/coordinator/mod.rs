@@ -23,7 +23,7 @@ pub struct Args {
     /// All 1, 3 or 5 coordinators, in the same order on each
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     coordinators: Vec<String>,
-    /// Where to listen [default: its own entry in --coordinators, or for a name its port on 0.0.0.0, or on 127.0.0.1 without a secret]
+    /// Where to listen [default: its own entry in --coordinators, or for a name its port on every address, or on 127.0.0.1 without a secret]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The folder for the map's log and snapshot
