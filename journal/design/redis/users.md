@@ -10,6 +10,8 @@ One password gave every client every right, and changing it took a restart. The 
 | The file has no `default` | That user is off, or has the port's password. | Valkey would let anyone in with every right. |
 | `SCAN` | It leaves out keys that the user may not read. | Valkey lists them all, and keys often hold users' ids. |
 | `EXISTS`, `STRLEN`, `IFEQ` and the like | They need the right to read. | Valkey lets a user who may only write run them. |
+| `HGETEX` | It needs both rights. | Valkey lets a user who may only read a key change its fields' expiry with it. |
+| The empty key | `*` matches it in every rule. | In Valkey only `~*` does, and `%R~*` does not. |
 | Selectors | The file is refused. | Ignoring one would deny what the operator meant to allow, and a second user does the same job. |
 | A reload | Open connections get the new rights. A transaction that has begun is aborted only if those differ. | So a change of password fails no request. |
 | An error in the file | It names the line and the rule's place, but not an unknown rule's text. | That may be a password with its `>` missing. |

@@ -79,7 +79,7 @@ pub const FIELD_EXPIRY_FORMS: &[&str] = &[
     "HPEXPIRETIME key fields",
 ];
 
-pub const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
+const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
 const VALUES: [&[u8]; 5] = [b"", b"x", b"y", b"1", b"line\r\nbreak"];
 const FIELDS: [&[u8]; 4] = [b"f", b"7", b"", b"\xfe\r\n"];
 const FRACTIONS: &str = "0.1 -2.5 3 1e3 .5 inf nan x 1e5000";

@@ -10,12 +10,14 @@ use crate::random::{self, Words};
 use crate::rig::Rig;
 
 const USERS: usize = 300;
+/// None is empty, since Valkey's `%R~*` leaves that key out though its `~*` does not.
+const KEYS: [&[u8]; 5] = [b"a", b"b", b"c", b"two words", b"\xff\0\r\n"];
 const KEY_RULES: &str = "~* %R~* %W~* ~a %R~a %W~a %R~[ab] %W~[bc] %RW~? %W~two* ~[^a]* resetkeys";
 const COMMAND_RULES: &str = "@all @read @write @string @hash @keyspace @fast @slow @dangerous \
                              @connection @admin get set del hset incrby expire client client|list";
 const OTHER_FORMS: &[&str] = &["DBSIZE", "TOUCH key key*", "PING", "TIME", "INFO", "ROLE"];
-/// Valkey does not take these for reads, though they tell of a value. See journal/design/redis/users.md.
-const TELLING: &str = "exists touch strlen type hlen hexists hstrlen delifeq ifeq";
+/// These need more rights to their key than in Valkey. See journal/design/redis/users.md.
+const STRICTER: &str = "exists touch strlen type hlen hexists hstrlen delifeq ifeq hgetex";
 
 fn rules(rng: &mut Rng) -> Vec<String> {
     let mut pick = |rules: &str| rng.choice(Vec::from_iter(rules.split(' '))).unwrap().to_owned();
@@ -26,8 +28,10 @@ fn rules(rng: &mut Rng) -> Vec<String> {
     [&keys[..], &commands, &[pick("alldbs db=0 +select|0")]].concat()
 }
 
-fn tells(command: &Words) -> bool {
-    command.iter().any(|word| TELLING.split(' ').any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
+fn is_stricter(command: &Words) -> bool {
+    command
+        .iter()
+        .any(|word| STRICTER.split(' ').any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
 }
 
 #[test]
@@ -53,7 +57,7 @@ fn random_users_have_the_rights_that_valkey_gives_them() {
     for (user, rules) in users.iter().enumerate() {
         rig.until(|| ours.send(format!("AUTH {user} p\r\n")).reply().starts_with("+OK"));
         for _ in 0..100 {
-            let command = random::command(&mut rng, &forms, &random::KEYS);
+            let command = random::command(&mut rng, &forms, &KEYS);
             let dry_run =
                 [vec!["ACL".into(), "DRYRUN".into(), user.to_string().into()], command.clone()];
             let verdict = theirs.send(redis::pack_command(&dry_run.concat())).reply();
@@ -63,7 +67,7 @@ fn random_users_have_the_rights_that_valkey_gives_them() {
             match (verdict.as_bytes()[0], reply.starts_with("-NOPERM")) {
                 (b'-', _) => assert!(reply.starts_with('-'), "{case}"),
                 (b'+', false) => allowed += 1,
-                (b'+', true) => assert!(tells(&command) && reply.contains("a key"), "{case}"),
+                (b'+', true) => assert!(is_stricter(&command) && reply.contains("a key"), "{case}"),
                 (_, true) => refused += 1,
                 (_, false) => panic!("{case}"),
             }
