@@ -47,6 +47,20 @@ fn no_fault_brings_back_a_key_that_expired_with_many_others() {
     assert!(tally.counts[AT_ONCE] > 0 && tally.counts["recoveries"] > 0, "{:#?}", tally.counts);
 }
 
+/// The keys have a minute left when all clocks are an hour ahead for a moment. Only those go that are deleted in it.
+#[test]
+fn a_brief_step_of_all_clocks_does_not_end_every_key() {
+    let counts = assert_passes(2, |seed| {
+        let mut plan = together(seed);
+        plan.load.expire_at = Some(60 * SECOND);
+        let steps = [(DUE, HOUR), (DUE + 20, -HOUR)];
+        plan.scenes = steps.map(|(time, by)| at(time, Who::Owner, &step(Hosts::ALL, by))).into();
+        plan
+    })
+    .counts;
+    assert!((1..20_000).contains(&counts["expirations"]), "{counts:#?}");
+}
+
 /// Stewards have no room for timers, so their deletes always lag. Clients keep changing the times of keys and fields.
 fn lagging(seed: u64) -> Plan {
     let mut plan = plan(seed);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{BatchNumber, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{Moment, NotAhead, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Proposal;
 
 use super::reap::Reaper;
@@ -23,13 +23,29 @@ use crate::steward::shard::Shards;
 const LOOK: Duration = Duration::from_millis(50);
 /// The least time between two raises by one steward.
 const RAISE_EVERY: Duration = Duration::from_millis(10);
+/// A raise ends every key that is due at one stroke, while deletes take minutes in a large cluster. A step of the clocks
+/// may be a mistake that is soon corrected, so after one of this size a steward raises nothing for this long.
+const STEP: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
 #[derive(Default)]
 pub struct Passing {
     raising: Every,
+    /// The last time that it has judged by, and until when it distrusts that after a step.
+    last_wall: Option<(Moment, NotAhead)>,
+    distrusted_until: Moment,
     /// The last raise that it has seen, and the first batch with no change that was judged before that.
     seen: (MapVersion, BatchNumber),
     confirming: Every,
+}
+
+impl Passing {
+    #[inline]
+    fn follow_wall(&mut self, now: Moment, wall: NotAhead) {
+        let (then, before) = self.last_wall.replace((now, wall)).unwrap_or((now, wall));
+        if before.until(wall.0) > plus_drift(now - then) + STEP.0 {
+            self.distrusted_until = now + STEP.1;
+        }
+    }
 }
 
 impl Steward {
@@ -51,6 +67,9 @@ impl Steward {
     pub fn pass_time(&mut self, ctx: &mut Context, clocks: &WallClocks) {
         let (passed, passing, timers) =
             (ctx.map.passed, &mut self.passing, &mut self.writes.timers);
+        if ctx.may_answer() {
+            passing.follow_wall(ctx.now, ctx.wall);
+        }
         if !passed.is_final() {
             let has_published =
                 self.log.has_published(passing.seen.1) && !self.shards.ids.is_empty();
@@ -61,9 +80,8 @@ impl Steward {
             return;
         }
         let backlog = timers.nth_key_in(self.reaper.deletes_in_time(), passed.time, ctx.wall.0);
-        let Some(wanted) = timers.missed.take().or(backlog).filter(|_| ctx.may_answer()) else {
-            return;
-        };
+        let may_raise = ctx.may_answer() && ctx.now >= passing.distrusted_until;
+        let Some(wanted) = timers.missed.take().or(backlog).filter(|_| may_raise) else { return };
         // The time ends keys in all shards, so it takes more than one clock.
         let time = clocks.reached_by_most(ctx.wall, ctx.now);
         if time >= wanted && time > passed.time && passing.raising.due(ctx.now, RAISE_EVERY) {
