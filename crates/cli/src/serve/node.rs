@@ -61,6 +61,9 @@ pub struct Args {
     // A fixed route suits only some loads. Set it to test or compare one. See journal/design/lookups/reader.md.
     #[arg(long, hide = true, default_value = "auto")]
     route: hotshard_bench::LookupRoute,
+    // With 0, the reader detaches under a light load too. Set it to test that. See journal/design/lookups/two-threads.md.
+    #[arg(long, hide = true)]
+    least_changes: Option<u64>,
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
@@ -169,7 +172,11 @@ pub fn run(args: Args) -> Result<()> {
         no_shards: args.no_shards,
         rack: args.common.rack,
         remember_ids_for: Duration::from_secs(args.remember_ids),
-        tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..args.route.tuning() },
+        tuning: Tuning {
+            gather: Duration::from_micros(args.gather_us),
+            least_changes: args.least_changes,
+            ..args.route.tuning()
+        },
         ..defaults
     };
     let store = Store::join(config)?;
@@ -261,10 +268,13 @@ impl Subject for Measured {
                 "1 if the last SIGHUP found a bad file, so that the old credentials are in use";
             samples.gauge("redis_reload_failed", help, f64::from(port.reload_failed));
             measure_redis(&stats, samples);
-        }
-        if let Some(time) = port.server.as_ref().and_then(Server::certificate_expires) {
             let help = "When the certificate of the Redis port expires, in seconds since 1970";
-            samples.gauge("redis_certificate_expiry_seconds", help, time as f64);
+            let time = port.server.as_ref().and_then(Server::certificate_expires);
+            samples.gauge(
+                "redis_certificate_expiry_seconds",
+                help,
+                time.map_or(f64::INFINITY, |it| it as f64),
+            );
         }
     }
 }
