@@ -33,6 +33,7 @@ The steward finds the runs by comparing the old value with the new, so no write 
 
 **When to fold.** This is the ski-rental problem. Each patch says how many bytes the patches of its base have taken, and the hash is logged whole once that passes its length.
 It is also folded when base and patch would take a quarter more than the hash, so deleted fields give their room back.
+A hash that has grown by a sixteenth is folded too, or [cleaning its base could use up the reserve](../../measurements/breaking-patches.md).
 
 **Only hashes of 4 KiB or more.** A patched slot has no signature, so a put or a delete over it reads first, and its lookup takes a second verb.
 

@@ -16,6 +16,9 @@ use super::WriteStep;
 const SHORTEST: (usize, usize) = (4 << 10, 16);
 /// A patch and its base take at most one part in this many more than the hash alone would.
 const MOST_WASTE: usize = 4;
+/// A hash, with its ids, is at most one part in this many longer than its base. The cleaner counts a base as the
+/// room that its move will take, and that move is a fold.
+const MOST_GROWTH: usize = 16;
 
 impl WriteStep<'_> {
     /// The patch to log for the record `next`, which follows `last` in this slot, or nothing if it goes whole.
@@ -39,10 +42,12 @@ impl WriteStep<'_> {
         let is_sound = map.is_whole(&map.segment(base.segment())?.replicas)
             && !map.is_marked(Mark::LostRecords(base.segment()));
         let is_allowed = map.allows_patches() && map.globals.space == Space::Ample;
-        (is_allowed && is_sound && !self.is_in_victim(base)).then_some(())?;
-        let (patch, whole) = (self.encode_patch(old, last, next)?, next.value.len());
+        let (counted, whole) = (base.size() as usize, next.length());
+        let is_counted = whole <= counted + counted / MOST_GROWTH;
+        (is_allowed && is_sound && is_counted && !self.is_in_victim(base)).then_some(())?;
+        let patch = self.encode_patch(old, last, next)?;
         let pays = Patch::decode(&patch)?.written() as usize <= whole
-            && base.size() as usize + patch.len() <= whole + whole / MOST_WASTE;
+            && counted + patch.len() <= whole + whole / MOST_WASTE;
         pays.then_some(patch)
     }
 
