@@ -20,7 +20,7 @@ It is in `channel/control/`.
 - **Only a full window is cut.** One that is not has room for its rate through twelve times the round trip that the target allows.
 - **Cuts that did not help are undone,** when the delay is taken for distance.
 - **A stall is no narrowing.** The early cut for a path that has narrowed needs 150 ms of steady answers.
-- **Bulk writes are greedy,** and their credit gets neither the room nor the undoing. It takes a delay for distance only after 16 cuts, not 3.
+- **Bulk writes are greedy,** and their credit gets neither the room nor the undoing. It takes a delay for distance only after 16 cuts, not 3. The copier is greedy too, and pages of tables get none of a link's spare room.
 - **More credit is tried before a refusal.** Once live writes have waited 50 ms, their origin says that it is *pressed*. The target is then 80 ms, and credit can double in that time. That ends when the line is empty or overloaded.
 
 Writes were also refused in the same proportion as the last 256 batches, which swung between 0 and 99%. They now are only for the part beyond a quarter, over about a second.
@@ -70,8 +70,12 @@ Seeds 24 to 47 of `--links full` were run before pressed writes were added. No s
 | Old | 2,989 | 64,669 | 214 ms | 248 ms |
 | New | 2,966 | 79,758 | 147 ms | 159 ms |
 
+On real links, before pressed writes, full ones carried 208,804 puts a second and those with a narrow one 535,078, as before. The hosts that took turns at being crowded refused no update, against 1,854. Each is one run.
+
 ## What is left
 
+- **A bulk load from a crowded host [crawls](../../measurements/refusals-on-crowded-hosts.md#a-third-cluster).** Its credit keeps the tight rule. Presumably one prompt round trip now and then starts the 16 cuts anew, so the delay is never taken for distance.
+  Next to try: a steward whose other origins show no queue knows that its own port is not full, and could give that origin the room of a live one.
 - Senders that share a link share it unevenly, and one that has taken a queue for distance keeps it near 25 ms. The old rule did that too.
 - A path that becomes 300 ms longer at once fills any window, and a light sender then waits 1.6 s in the model.
 - A node sees no lost packets, though they are what sets a full port apart from a crowded host. The kernel has that count.
