@@ -12,6 +12,7 @@ They checked every reply, and read a tenth of the changed hashes back through an
 | Run | Result |
 |---|---|
 | 100 s of kills, pauses and stops of nodes and servers while tables grew, with owned and with pooled shards | 440,000 writes and 800,000 hot reads, none wrong. Over 500 segments were cleaned in each. `SCAN`, `dump` and `load` gave all 800 keys. |
+| 1,150,000 `HS.HSPEND`s by three clients on four hashes of 4 to 110 KB, repeated until answered, under kills and pauses | Every budget was exact, and 28,859 further repeats got their first reply. |
 | A drain, a removal, a restart and a loss of servers, one after another | None wrong or lost |
 | A pool filled with hashes loses a server | All deletes went through, and the room came back. |
 | A bit flipped in one replica of a base, of a patch, or of each | Read and mended |
@@ -34,3 +35,11 @@ With two stewards the pool recovered within a second, which hid the bug in the f
 | **Fold once the hash, with its ids, is a sixteenth longer than its base** | One comparison. A slot's size is already that coarse. |
 
 `grown_hashes_use_up_the_reserve` is the test.
+
+## A moved patch hid expired fields
+
+A full pool leaves expired fields where they are, and counts them as slack of the base. But a patch that had to leave a victim dropped them on the way. The hash then had nothing left to expire, so its whole base counted as live until its next write.
+After 4,600 fields of 9 KB had expired, the pool took only 1,050 to 2,150 keys of that size in three runs of seven, and about 5,000 in the others.
+
+A note of the slack would have been lost with the shard's next move. So a patch now moves unchanged, unless the hash may be folded at that moment. Its fields stay due, and any steward finds them.
+`moved_patches_keep_expired_fields` is the test.

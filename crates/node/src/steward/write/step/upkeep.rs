@@ -136,7 +136,19 @@ impl WriteStep<'_> {
             state.expire(self.ctx.wall);
             let length = state.record(record.key).map(|left| left.length());
             let moves_patch = self.moves_patch_alone(slot);
-            let may_change = moves_patch || self.may_change(slot, length, Cause::Upkeep);
+            let may_rewrite = self.may_change(slot, length, Cause::Upkeep);
+            // Expired fields stay until the hash may be folded. Without them, nothing would show that its base has slack.
+            if moves_patch
+                && !(expired && may_rewrite)
+                && state.value_length() > 0
+                && let Some(patch) = self.encode_patch(slot, record, record)
+            {
+                self.ctx.counters.relocations += 1;
+                let moved = Record { patch: &patch, ..record }.stored();
+                self.log_upkeep((position, slot), Some(moved), Change::Relocation, is_alone);
+                return Ok(());
+            }
+            let may_change = may_rewrite || moves_patch;
             // A burial gives nothing back, so no expiry has the last of the reserve for it.
             let buries = !may_change
                 && state.is_tombstone()
@@ -161,10 +173,7 @@ impl WriteStep<'_> {
                 true => Change::Value(None),
                 false => Change::Relocation,
             };
-            let patch = match left.filter(|it| moves_patch && it.role == Role::Value) {
-                Some(left) => self.encode_patch(slot, record, left).unwrap_or_default(),
-                None => self.patch(slot, Some(record).filter(|_| expired), left),
-            };
+            let patch = self.patch(slot, Some(record).filter(|_| expired), left);
             let left = left.map(|it| Record { patch: &patch, ..it }.stored());
             noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
             self.log_upkeep((position, slot), left, change, is_alone);
