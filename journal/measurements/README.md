@@ -67,3 +67,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-redis-port](breaking-the-redis-port.md) | 2027-01-10 | Whether users, reloads, TLS handshakes and cluster clients hold on real processes, and one right that was wider than in Valkey. |
 | [breaking-patches](breaking-patches.md) | 2027-01-10 | Whether patched hashes keep the promises on real programs, and how one that outgrew its base stopped all writes. |
 | [where-full-shape-goes](where-full-shape-goes.md) | 2027-01-10 | The cores of 40 bidders by layer, beside 0.5.0 and the model, and the rates that pass after the changes to wakes. |
+| [breaking-expiry-and-tables](breaking-expiry-and-tables.md) | 2027-01-10 | Whether mass expiry, narrow homes, small first tables and placeholders hold on real processes, and what a brief step of all clocks cost. |

@@ -43,6 +43,7 @@ Two things had to change in forgetting, now that a reader acts on the time and n
 Without either, a key that was stored after the correction of a wrong clock is absent for a reader with the older map.
 
 A raise ends keys in all shards, where a wrong clock used to end only its own steward's. So a steward proposes only a time that most members' clocks have reached, by what their frames show.
+Nor does it propose one [soon after a step](../../measurements/breaking-expiry-and-tables.md) of its clock.
 
 ## The model
 
