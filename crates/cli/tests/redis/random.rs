@@ -104,7 +104,7 @@ pub fn commands(rng: &mut Rng, forms: &[&str]) -> Vec<Words> {
     all
 }
 
-fn command(rng: &mut Rng, forms: &[&str], keys: &[&[u8]]) -> Words {
+pub fn command(rng: &mut Rng, forms: &[&str], keys: &[&[u8]]) -> Words {
     let mut form = rng.choice(forms).unwrap().split(' ');
     let name = form.next().unwrap();
     let mut words = vec![if rng.bool() { name.into() } else { name.to_lowercase().into() }];
