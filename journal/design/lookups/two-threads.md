@@ -64,7 +64,7 @@ The library's part of their thread is small: no function of it has 0.5% of the p
 
 The simulator runs both halves, and pauses one alone. One of its first 1,100 plans had a reader that served an expired field, in a plan with a freeze of 32 ms. The member had passed on the bound on the stewards' wall clocks as of now, and not as of when
 it heard it, which drops a freeze that only the reader has found. With that changed the plan passes. The run was not traced further.
-The tests fail if the member passes no invalidation or no map on, or if the reader's leases never end. The order of notes and frames on real sockets is checked only by reading `client/src/links.rs`.
+The tests fail if the member passes no invalidation or no map on, or if the reader's leases never end. The order of notes and frames on real sockets was [tried with stalled threads](../../measurements/breaking-the-detached-reader.md).
 
 Once the verbs rode, the faults that wait for a swap or an append no longer struck, since the simulator looked only at the member's frames. The test that switches the rules of lookups off showed that.
 
