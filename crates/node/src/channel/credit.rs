@@ -9,7 +9,7 @@ use std::time::Duration;
 use hotshard_format::peer::Head;
 use hotshard_format::time::Moment;
 
-use crate::channel::control::{Aim, Control, MEMORY, MOST_SPARE, Sample, part};
+use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 
 /// The queue at which credit stops growing. Bulk writes give way sooner, so they leave a full link to other origins' live
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
@@ -158,7 +158,7 @@ impl Credit {
         };
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
-            (_, true) => PRESSED_TARGET.min(LIVE_TARGET + grant.control.time_for(MOST_SPARE)),
+            (_, true) => PRESSED_TARGET,
             (true, _) => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
@@ -166,31 +166,8 @@ impl Credit {
         // Pressed writes cannot wait for credit to double once in the time of a write.
         let more = if is_pressed { sample.in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
-        let aim =
-            Aim { target, burst: BURST + even, share: even.max(more), is_greedy, ..Aim::default() };
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// An origin has 100 MB/s answered, each write within 2 ms.
-    #[test]
-    fn a_busy_origin_has_little_credit_that_it_does_not_use() {
-        const OWED: u32 = 200_000;
-        let (mut credit, round_trip) = (Credit::default(), Duration::from_millis(2));
-        for nth in 1..2000 {
-            let (sent, answered) = (Moment(0) + nth * round_trip, (nth * OWED).into());
-            let head = Head { echo: sent.0.into(), owed: OWED.into(), answered, ..Head::default() };
-            credit.hear(
-                &head,
-                Conditions { now: sent + round_trip, round_trip, ..Conditions::default() },
-            );
-        }
-        let granted = credit.show(Head::default()).credit.get();
-        assert!((2 * OWED..3 * OWED).contains(&granted), "{granted}");
     }
 }

@@ -3,7 +3,7 @@
 use hotshard_map::Counters;
 use hotshard_sim::*;
 
-use crate::script::{assert_all_pass, assert_passes, at, plan};
+use crate::script::{assert_passes, at, plan};
 
 fn small() -> Sizes {
     Sizes { nodes: Some(3), servers: Some(3), seconds: Some(2), ..Sizes::default() }
@@ -33,13 +33,6 @@ fn loaders_that_fill_their_links_upset_nothing() {
 #[test]
 fn one_narrow_link_upsets_nothing() {
     assert_passes(4, |seed| Plan::with_links(Links::Narrow, small(), seed));
-}
-
-/// The oldest node has the narrow port. Lost packets make a steward seem silent to it, so it reads that one's log ahead.
-#[test]
-fn a_node_whose_port_is_full_does_not_flood_it_with_a_silent_stewards_log() {
-    let attempt = |seed| run(&Plan::with_links(Links::Narrow, Sizes::default(), seed), false);
-    assert_all_pass([5, 40].into_iter(), 2, attempt);
 }
 
 #[test]

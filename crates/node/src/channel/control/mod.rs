@@ -9,9 +9,6 @@
 //! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
 //!
 //! A *greedy* sender gets no such room and no cut back, since it would fill them at once.
-//!
-//! All that allowance is spent at once if a link narrows, and writes that stand behind it for too long end as unknown. So it
-//! is bounded in bytes, and a *heavy* sender, which has more than that in flight, is cut as soon as a queue stands.
 
 #[cfg(test)]
 mod tests;
@@ -36,10 +33,6 @@ const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
 /// those that share a link would otherwise take each other's queue for distance, in turn.
 const FUTILE_CUTS: (u8, u8) = (3, 16);
-/// See [`Aim::most_spare`]. A link of 100 Mbit/s carries it in 20 ms.
-pub const MOST_SPARE: usize = 256 << 10;
-/// Nothing that a window bounds takes more round trips than a write.
-const ROUND_TRIPS: u32 = 4;
 
 #[inline]
 pub fn part(bytes: usize, time: Duration, of: Duration) -> usize {
@@ -59,7 +52,7 @@ pub struct Sample {
 }
 
 /// What a window is to keep to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Aim {
     /// The queue at which it stops growing, on a path with no spread.
     pub target: Duration,
@@ -69,15 +62,6 @@ pub struct Aim {
     pub share: usize,
     /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
     pub is_greedy: bool,
-    /// The most bytes by which it allows for a crowded host: as room to spare, and as a queue beyond `target`.
-    pub most_spare: usize,
-}
-
-impl Default for Aim {
-    fn default() -> Self {
-        let (target, burst, share, is_greedy) = Default::default();
-        Self { target, burst, share, is_greedy, most_spare: MOST_SPARE }
-    }
 }
 
 /// The mean fall from one round trip to the next that began after it. A queue that builds or stands has none.
@@ -169,19 +153,12 @@ impl Control {
         self.carried
     }
 
-    /// How long the path has lately taken to carry so many bytes.
-    #[inline]
-    pub fn time_for(&self, bytes: usize) -> Duration {
-        MEMORY.mul_f64(bytes as f64 / self.carried.max(1) as f64)
-    }
-
     pub fn follow(&mut self, sample: Sample, aim: Aim, now: Moment) {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
         let target = (SPREAD.0 * self.spread.fall).clamp(aim.target, SPREAD.2 * aim.target);
-        let target = target.min(aim.target + self.time_for(aim.most_spare));
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
@@ -195,7 +172,7 @@ impl Control {
         let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
         let growth = part(earned + part(PROBE.0, passed, PROBE.1), room, target);
         let needed = part(self.carried, (HEADROOM * (self.base + target)).min(MEMORY), MEMORY);
-        let needed = if aim.is_greedy { 0 } else { needed.min(aim.most_spare) };
+        let needed = if aim.is_greedy { 0 } else { needed };
         let most = aim.burst + needed.max(if room.is_zero() { in_flight } else { 2 * in_flight });
         self.used = part(self.used, MEMORY, MEMORY + passed).max(2 * in_flight + aim.burst);
         self.size = match self.size.checked_sub(most) {
@@ -217,11 +194,6 @@ impl Control {
         excess.steady += passed.min(target);
         excess.completed += completed;
         let lasted = now - excess.since;
-        let is_heavy = in_flight > aim.most_spare;
-        if is_heavy && lasted >= NARROWED.0 {
-            let carried = part(excess.completed, ROUND_TRIPS * (self.base + target), lasted);
-            self.size = self.size.min(carried.max(aim.most_spare));
-        }
         // Only a round trip that began since can show that the queue stands, or that the last cut was not enough.
         if began < excess.since {
             // When a path narrows, that one is behind a long backlog. What the path completes shows at once.
@@ -233,10 +205,10 @@ impl Control {
         excess.round_trip = excess.round_trip.min(round_trip);
         excess.with_delay = excess.with_delay.min(round_trip + delay);
         let is_first = excess.uncut.is_none();
-        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first && !is_heavy)) {
+        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first)) {
             return;
         }
-        if is_first && !is_heavy && self.filled < excess.since {
+        if is_first && self.filled < excess.since {
             return *excess = Excess::new(now, 0, None);
         }
         // It aims below a base that has been raised, so that a queue which was taken for distance is found out.
@@ -256,8 +228,7 @@ impl Control {
         // The wait at the path's end is never distance. A delay that has fallen may be the rest of a queue.
         if excess.round_trip > self.base + target {
             self.base = excess.round_trip;
-            let was_light = !aim.is_greedy && uncut.size <= 2 * aim.most_spare;
-            let is_undone = was_light && self.base > uncut.round_trip * 3 / 4;
+            let is_undone = !aim.is_greedy && self.base > uncut.round_trip * 3 / 4;
             self.size = if is_undone { uncut.size } else { self.size };
         }
         *excess = Excess::new(now, 0, None);

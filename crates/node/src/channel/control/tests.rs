@@ -4,9 +4,7 @@ use super::*;
 
 const PIECE: usize = 10_000;
 const TARGET: Duration = Duration::from_millis(10);
-/// No sender here counts as heavy.
-const AIM: Aim =
-    Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false, most_spare: 1 << 30 };
+const AIM: Aim = Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false };
 
 fn at(millis: u64) -> Moment {
     Moment(millis * 1_000_000)
