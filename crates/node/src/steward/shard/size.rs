@@ -16,6 +16,8 @@ const GAIN: (u32, u32) = (2, 5);
 const SNUG_GAIN: (u32, u32) = (2, 3);
 /// A table must be that sparse for this long. One that is emptied to be loaded again keeps its size.
 const SPARSE_FOR: Duration = Duration::from_secs(10);
+/// Narrow tables stop doubling sooner. All shards grow at about the same time, and a small pool pays for that in whole segments.
+const NARROW_DOUBLES_BELOW: u32 = 512;
 
 /// A table is rebuilt at the same size only if it has at most this many keys.
 pub fn most_keys(table: Geometry) -> u64 {
@@ -24,7 +26,12 @@ pub fn most_keys(table: Geometry) -> u64 {
 
 /// The table that follows a crowded one. It is narrow if the pool `affords` that at its size.
 pub fn grown(old: Geometry, affords: impl Fn(u32) -> bool) -> Geometry {
-    let next = Geometry::narrow(larger(old.buckets));
+    let next = Geometry::narrow(match old.layout {
+        Layout::Narrow if old.buckets >= NARROW_DOUBLES_BELOW => {
+            Cursor::grown(old.buckets, old.buckets + old.buckets.div_ceil(2))
+        }
+        _ => larger(old.buckets),
+    });
     let narrow = if next.capacity() > most_keys(old) {
         next
     } else {
@@ -107,6 +114,11 @@ mod tests {
             });
             assert_eq!(cycles.take(40).count(), 16, "{first}");
         }
+    }
+
+    #[test]
+    fn a_narrow_table_for_two_thousand_keys_grows_by_only_half() {
+        assert_eq!(grown(Geometry::narrow(768), |_| true), Geometry::narrow(1152));
     }
 
     proptest! {
