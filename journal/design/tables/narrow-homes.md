@@ -86,3 +86,17 @@ The evidence that no more keys spill is thus the simulation above, and a unit te
 
 Tables take half as much again, which is 6.5% of the pool with keys and values of 375 bytes, and by estimate 22% with 40 bytes. Loading, rebuilding and repairing an index move half as many bytes again.
 In a pool of the same size, less is left for records, so cleaning moves more of them.
+
+### Small pools
+
+The scenario `full-pool` must store 192 MiB in a pool of 384, and now comes close to missing that. The limit on live data counts tables in whole segments, and each takes 3.1 MiB from it. The reserve of that pool has not changed.
+All 32 tables double in the second fill if it is slow, probably because the first one's tombstones are still there. Wide ones then take up to 8 MiB, which is two segments, and narrow ones up to 12.
+
+| Least fill in MiB | Two or three runs at once on 8 cores | Five at once | Tables at the end of those fills, MiB |
+|---|---|---|---|
+| Wide, 41dea8a2 | 196.6, 197.6, 199.9, 202.2 | 194.6, 195.8, 196.8, 197.2, 199.2 | 7.8 to 8.0 |
+| Narrow | 194.9, 195.7, 196.1, 196.1, 197.1, 197.5, 199.9 | 192.2, 193.1, 193.5, 193.7, 194.5, 194.5, 194.8 | 10.2 to 12.0 |
+| Narrow, growing by half from 512 buckets on, 5257f0ac | | 190.8, 191.6, 192.3, 193.8, 195.9 | 8.1 to 8.5 |
+
+The smaller step still needs the third segment, so it gained nothing and was dropped. In the first column tables stayed within two segments, and we did not explain its gap. Stewards report growth a segment at a time, so a fill overshoots the limit by a varying amount.
+The next thing to try is to keep the tables of small pools wide. The simulator's pools and some tests' are small too, and must go on covering narrow tables.
