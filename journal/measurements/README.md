@@ -65,7 +65,7 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [calm-on-loopback](calm-on-loopback.md) | 2027-01-10 | The changes for real networks, timed on loopback in turn with 0.5.0 and Valkey. |
 | [refusals-on-crowded-hosts](refusals-on-crowded-hosts.md) | 2027-01-10 | Which rule refused updates on separate machines, what the windows were, and what two round trips allow on a noisy network. |
 | [breaking-the-redis-port](breaking-the-redis-port.md) | 2027-01-10 | Whether users, reloads, TLS handshakes and cluster clients hold on real processes, and one right that was wider than in Valkey. |
-| [breaking-patches](breaking-patches.md) | 2027-01-10 | Whether patched hashes keep the promises on real programs, and how one that outgrew its base stopped all writes. |
+| [breaking-patches](breaking-patches.md) | 2027-01-10 | Whether patched hashes keep the promises on real programs, how one that outgrew its base stopped all writes, and how a moved patch kept expired fields' room. |
 | [where-full-shape-goes](where-full-shape-goes.md) | 2027-01-10 | The cores of 40 bidders by layer, beside 0.5.0 and the model, and the rates that pass after the changes to wakes. |
 | [second-run-with-credit](second-run-with-credit.md) | 2027-01-10 | On 75 machines the judge is calm, but updates are still refused from 8M lookups a second. |
 | [breaking-expiry-and-tables](breaking-expiry-and-tables.md) | 2027-01-10 | Whether mass expiry, narrow homes, small first tables and placeholders hold on real processes, and what a brief step of all clocks cost. |
