@@ -154,8 +154,11 @@ pub(crate) enum Step {
     Ration(bool),
     /// Gives up the room of nodes that have been gone for long.
     KeepRoomFor(Crew),
-    /// Raises the cluster's version.
-    Adopt(ClusterVersion),
+    /// Raises the cluster's version, unless a member does not know it, or one has been removed since `evicted`.
+    Finalize {
+        version: ClusterVersion,
+        evicted: MapVersion,
+    },
     /// Says in which rack a server is.
     Label {
         incarnation: u64,

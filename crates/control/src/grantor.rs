@@ -66,6 +66,10 @@ impl Grantor {
             (cluster, is_caught_up, leading);
     }
 
+    pub(crate) fn follow_version(&self, map: &Map) {
+        self.book().heading.cluster_version = map.globals.cluster_version;
+    }
+
     pub(crate) fn follow_members(&self, map: &Map) {
         let Book { heading, holders, .. } = &mut *self.book();
         holders.retain(|id, _| map.members.contains_key(id));
@@ -104,6 +108,7 @@ mod tests {
         let mut tell = |state| {
             let applicant = Applicant {
                 nonce: 1,
+                release: hotshard_wire::Release::THIS,
                 redis_address: None,
                 address: String::new(),
                 index_budget: 0,

@@ -158,6 +158,8 @@ pub enum Request {
     BeginDrain(ServerId),
     /// The second half. It never begins the drain again, and is refused once that has been called off.
     FinishDrain(ServerId),
+    /// Done when the cluster has this version. The driver first makes sure that every process knows it.
+    Finalize(hotshard_map::ClusterVersion),
 }
 
 /// How far a [`Request`] has come.

@@ -107,6 +107,7 @@ impl Leases {
         if std::mem::take(&mut self.has_new_members) {
             self.grantor.follow_members(map);
         }
+        self.grantor.follow_version(map);
         self.grantor.follow_coordinator(map.settings.cluster, self.caught_up, leading);
     }
 

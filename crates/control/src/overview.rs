@@ -132,7 +132,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
-            release: report.release,
+            release: Some(member.applicant.release),
             rack: member.rack,
             state: member.state,
             alive,

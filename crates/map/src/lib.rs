@@ -45,5 +45,5 @@ pub use restores::{Guard, RestoreStep, Restores, Run, overlap};
 pub use rows::*;
 pub use stubs::{StubChange, Stubs};
 pub use twin::Twin;
-pub use version::ClusterVersion;
+pub use version::{ClusterVersion, Unsupported};
 pub use watermark::{Post, Watermarks};

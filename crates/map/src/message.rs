@@ -163,6 +163,8 @@ pub struct Grant {
     pub clock: Moment,
     /// When it started, which tells it from the processes that had its id before.
     pub started: Moment,
+    /// A node that cannot keep to it may not even be able to read the map.
+    pub cluster_version: crate::ClusterVersion,
 }
 
 /// The planner's wish for a shard, sent to its steward, who reshapes it if the epoch still matches.
@@ -203,7 +205,6 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
-    pub release: Option<hotshard_wire::Release>,
 }
 
 impl Report {

@@ -24,9 +24,14 @@ pub struct Applicant {
     pub index_budget: u64,
     /// Where its process takes Redis cluster clients. An unspecified IP stands for the host of `address`.
     pub redis_address: Option<String>,
+    pub release: hotshard_wire::Release,
 }
 
 impl Applicant {
+    pub fn knows(&self, version: crate::ClusterVersion) -> bool {
+        crate::ClusterVersion::of(self.release) >= version
+    }
+
     /// The nonce of the same process's next life. It is one step of a full-period generator, so none recurs.
     pub fn next_nonce(nonce: u64) -> u64 {
         nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)

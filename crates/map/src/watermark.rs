@@ -112,8 +112,13 @@ mod tests {
     const STEWARD: Incarnation = Incarnation(9);
 
     fn join(map: &mut Map, id: Incarnation, seat: u16, index_budget: u64) {
-        let applicant =
-            Applicant { nonce: 0, redis_address: None, address: String::new(), index_budget };
+        let applicant = Applicant {
+            nonce: 0,
+            release: hotshard_wire::Release::THIS,
+            redis_address: None,
+            address: String::new(),
+            index_budget,
+        };
         let (seat, state, trim) = (Seat(seat), MemberState::Active, BatchNumber(0));
         map.members.insert(id, Member { applicant, seat, state, trim, allocations: 0, rack: None });
     }

@@ -21,6 +21,8 @@ pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; cha
 pub fn render(subject: &dyn Subject) -> String {
     let mut samples = Samples::default();
     samples.gauge("healthy", "Whether /health says ok", subject.health().is_ok());
+    let release = [(env!("CARGO_PKG_VERSION").to_owned(), 1.0)];
+    samples.gauges("release", "The release that this process runs", "release", release);
     subject.measure(&mut samples);
     let (mut registry, mut page) = (Registry::with_prefix("hotshard"), String::new());
     registry.register_collector(Box::new(samples));

@@ -1,11 +1,14 @@
 //! `hotshard status`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use hotshard_control::{NodeStatus, ServerStatus, Status};
 use hotshard_coordinator::admin::{Client, CoordinatorStatus, Overview};
 use hotshard_coordinator::{Health, Phase};
 use hotshard_map::{MemberState, Rack, Space};
+use hotshard_wire::Release;
 use serde_json::json;
 
 use super::{Access, Target};
@@ -46,12 +49,20 @@ fn describe(overview: &Overview, access: &Access) -> String {
     lines.extend(status.warnings.iter().map(|warning| format!("WARNING: {warning}")));
     lines.extend(summary(status));
     lines.extend(racks(overview));
+    let releases = BTreeSet::from_iter(overview.releases().filter_map(|it| it.2));
+    let names = Vec::from_iter(releases.iter().map(Release::to_string)).join(" and ");
+    lines.push(format!("Version  {}; the processes run {names}", status.cluster_version));
+    let release_of = |address: &str| {
+        let release = overview.releases().filter(|it| it.1 == address).last().and_then(|it| it.2);
+        release.filter(|_| releases.len() > 1).map(|it| format!(", {it}")).unwrap_or_default()
+    };
     let mut section = |title: &str, mut rows: Vec<(&String, &str, String)>| {
         rows.sort_by_key(|(address, ..)| (address.len(), *address));
         lines.push(format!("\n{title}"));
         let width = rows.iter().map(|(address, ..)| label(address, access).len()).max();
         for (address, state, detail) in rows {
             let (label, width) = (label(address, access), width.unwrap_or_default());
+            let detail = detail + &release_of(address);
             lines.push(format!("  {label:<width$}  {state:<11} {detail}").trim_end().to_owned());
         }
     };

@@ -1,18 +1,26 @@
 //! `hotshard upgrade`.
 
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
-use hotshard_coordinator::admin::Overview;
-use hotshard_wire::Release;
+use hotshard_coordinator::admin::{Client, Error, Overview, Progress, Request};
+use hotshard_map::ClusterVersion;
 use serde_json::json;
 
 use super::Target;
-use crate::output::Output;
+use crate::output::{Output, note};
+
+const REPEAT: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Turn this release's formats on. Those of 0.6 are on from its first start
+    /// Wait until every process runs the new release, and turn its formats on. There is then no way back
     #[arg(long)]
     finalize: bool,
+    /// How long --finalize waits
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "finalize")]
+    wait: u64,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -20,32 +28,46 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let access = args.target.access()?;
-    let Overview { status, coordinators, .. } = access.client().status().context(
+    let client = args.target.access()?.client();
+    let mut overview = client.status().context(
         "a cluster of 0.5.1 or earlier is upgraded by `hotshard-0.5.1 upgrade`, as docs/upgrading.md says",
     )?;
+    let newest = overview.newest_version();
+    if args.finalize && overview.status.cluster_version != newest.to_string() {
+        finalize(&client, newest, Duration::from_secs(args.wait))?;
+        overview = client.status()?;
+    }
+    let Overview { status, .. } = &overview;
     ensure!(status.leading, "no coordinator leads: {}", status.problems.join("; "));
-    let nodes = status.node_list.iter().map(|it| ("node", &it.address, it.release));
-    let servers = status.server_list.iter().map(|it| ("memory server", &it.address, it.release));
-    let coordinators = coordinators.iter().map(|it| ("coordinator", &it.address, it.release));
-    let left = coordinators.chain(nodes).chain(servers).filter(|it| it.2 < Some(Release::THIS));
-    let waits = Vec::from_iter(left.map(|(role, address, release)| {
-        let address = address.escape_debug();
-        match release {
-            Some(release) => {
-                format!("{role} {address} runs release {release}; drain and restart it")
+    let (version, waits) = (&status.cluster_version, overview.upgrade_waits(newest));
+    let next = match (waits.is_empty(), *version == newest.to_string()) {
+        (true, true) => "Nothing is left to do.".into(),
+        (true, false) => format!(
+            "Every process can use those of {newest}. `hotshard upgrade --finalize` turns them on."
+        ),
+        (false, _) => format!("The upgrade to {newest} waits for these:\n- {}", waits.join("\n- ")),
+    };
+    args.output.report(
+        &json!({"cluster_version": version, "waits_for": waits}),
+        format!("The cluster uses the formats of {version}. {next}"),
+    )
+}
+
+fn finalize(client: &Client, version: ClusterVersion, patience: Duration) -> Result<()> {
+    let (began, mut said) = (Instant::now(), String::new());
+    loop {
+        let obstacle = match client.request(Request::Finalize(version)) {
+            Ok(Progress::Done) => return Ok(()),
+            Ok(Progress::Pending(_)) => None,
+            Err(error @ Error::Io(_)) => return Err(error.into()),
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(obstacle) = obstacle {
+            ensure!(began.elapsed() < patience, "the upgrade still waits: {obstacle}");
+            if std::mem::replace(&mut said, obstacle) != said {
+                note(format_args!("waiting: {said}"));
             }
-            None => format!("{role} {address} has not said which release it runs"),
         }
-    }));
-    let version = &status.cluster_version;
-    let mut lines = vec![match args.finalize {
-        true => format!("The formats of {version} are on already."),
-        false => format!("The cluster uses the formats of {version}."),
-    }];
-    lines.extend(
-        waits.is_empty().then(|| format!("No process runs a release before {}.", Release::THIS)),
-    );
-    lines.extend(waits.iter().map(|it| format!("- {it}")));
-    args.output.report(&json!({"cluster_version": version, "waits_for": waits}), lines.join("\n"))
+        sleep(REPEAT);
+    }
 }

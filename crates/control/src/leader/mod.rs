@@ -14,7 +14,7 @@ mod tables;
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{ClusterVersion, Map, Proposal, Settings, ToCoordinator, ToNode};
+use hotshard_map::{Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
@@ -211,7 +211,7 @@ impl Leader {
         }
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
-            steps.extend([create(view), Step::Adopt(ClusterVersion::LATEST)]);
+            steps.push(create(view));
             let prefixes = view.config.ledger_prefixes.iter().map(|it| it.clone().into_bytes());
             steps.push(Step::Feed(FeedStep::Expect(prefixes.collect())));
             return;

@@ -43,6 +43,20 @@ impl Leader {
             }
             Request::Restore(_) => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
+            Request::Finalize(version) if view.map.allows(version) => Ok(Progress::Done),
+            Request::Finalize(version) => {
+                // One of an earlier release could never bring its index back.
+                let holders = view.state.index_holders().into_iter();
+                let holders = holders.filter_map(|id| view.roll.may_return(id, view.now));
+                let old = holders.filter(|it| !it.knows(version)).map(|it| it.address.clone());
+                match Vec::from_iter(old) {
+                    old if old.is_empty() => {}
+                    old => return Err(Refusal::MayHoldIndexes(old)),
+                }
+                let evicted = view.map.globals.last_eviction;
+                self.batcher.push(Step::Finalize { version, evicted });
+                Ok(Progress::Pending(0))
+            }
         }
     }
 

@@ -47,6 +47,7 @@ fn modernise(state: &mut Value) {
     remove(state, "map.settings.pool_format");
     remove(state, "map.globals.rules");
     insert(state, "map.members.*.applicant.redis_address", &None::<String>);
+    insert(state, "map.members.*.applicant.release", &0u64);
     remove(state, "map.feed.restores.runs.*.overrules");
     insert(state, "map.globals.cluster_version", &ClusterVersion::FIRST);
     for path in ["round", "map.globals.round", "tally.rounds_begun", "tally.rounds_finished"] {

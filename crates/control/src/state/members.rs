@@ -19,7 +19,8 @@ impl State {
         let taken: BTreeSet<Seat> =
             self.map.members.values().map(|member| member.seat).chain(recovering).collect();
         let free = (0..FENCE_WORDS).map(Seat).find(|seat| !taken.contains(seat));
-        let Some(seat) = free.filter(|_| !self.has_joined(&applicant)) else { return };
+        let is_fit = applicant.knows(self.map.globals.cluster_version);
+        let Some(seat) = free.filter(|_| is_fit && !self.has_joined(&applicant)) else { return };
         self.last_incarnation = self.last_incarnation.next();
         let state = MemberState::Active;
         let member =

@@ -25,6 +25,7 @@ mod starts;
 #[cfg(test)]
 mod tests;
 mod twins;
+mod version;
 mod victims;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -209,6 +210,7 @@ impl State {
         match step {
             Step::Create { settings, nodes, policy, addresses } if !self.created() => {
                 self.change(Change::Settings(settings));
+                self.map.globals.cluster_version = hotshard_map::ClusterVersion::LATEST;
                 (self.first_nodes, self.policy) = (nodes, policy);
                 self.roster.addresses = addresses.into_iter().map(|each| (each, true)).collect();
             }
@@ -249,9 +251,7 @@ impl State {
             Step::Locate { server, socket } => self.locate(server, socket),
             Step::Sight { address, incarnation } => self.sight(address, incarnation),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
-            Step::Adopt(version) => {
-                self.map.globals.cluster_version = version.max(self.map.globals.cluster_version);
-            }
+            Step::Finalize { version, evicted } => self.finalize(version, evicted),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
             Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),

@@ -29,6 +29,7 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
     Some(match kind {
         0 | 1 => Step::Join(Applicant {
             nonce: (a * 64 + b) as u64,
+            release: hotshard_wire::Release::THIS,
             redis_address: None,
             address: String::new(),
             index_budget: c as u64 * 64,
@@ -176,6 +177,7 @@ pub(super) fn with_servers(servers: usize) -> State {
     steps.extend((0..servers).map(|nth| add_server(nth, 10_000 + nth as u64)));
     let applicant = |nonce| Applicant {
         nonce,
+        release: hotshard_wire::Release::THIS,
         redis_address: None,
         address: String::new(),
         index_budget: 1024,
@@ -474,6 +476,7 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
     let steps = vec![
         Step::Join(Applicant {
             nonce: u64::MAX,
+            release: hotshard_wire::Release::THIS,
             redis_address: None,
             address: String::new(),
             index_budget: u64::MAX,

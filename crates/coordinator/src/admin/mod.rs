@@ -9,7 +9,8 @@ pub use client::{Client, Error};
 pub use clock::WallClock;
 pub use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
-use hotshard_map::{Placement, Shard};
+use hotshard_map::{ClusterVersion, Placement, Shard};
+use hotshard_wire::Release;
 use serde::{Deserialize, Serialize};
 pub(crate) use server::serve;
 
@@ -26,13 +27,38 @@ pub struct Overview {
     pub coordinator_counters: Counters,
 }
 
+impl Overview {
+    /// The role, address and release of every process.
+    pub fn releases(&self) -> impl Iterator<Item = (&'static str, &str, Option<Release>)> {
+        let Status { node_list, server_list, .. } = &self.status;
+        (self.coordinators.iter().map(|it| ("coordinator", &*it.address, it.release)))
+            .chain(node_list.iter().map(|it| ("node", &*it.address, it.release)))
+            .chain(server_list.iter().map(|it| ("memory server", &*it.address, it.release)))
+    }
+
+    /// The newest that any process knows, this one included.
+    pub fn newest_version(&self) -> ClusterVersion {
+        ClusterVersion::of(self.releases().filter_map(|it| it.2).fold(Release::THIS, Ord::max))
+    }
+
+    /// A sentence for each process that is not known to run a release of this version.
+    pub fn upgrade_waits(&self, version: ClusterVersion) -> Vec<String> {
+        let left = self.releases().filter(|it| it.2.map(ClusterVersion::of) < Some(version));
+        let describe = |(role, address, release): (_, &str, Option<Release>)| match release {
+            Some(release) => format!("{role} {} runs release {release}", address.escape_debug()),
+            None => format!("{role} {} has not said which release it runs", address.escape_debug()),
+        };
+        left.map(describe).collect()
+    }
+}
+
 /// One coordinator, as the one that answered sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorStatus {
     pub id: u64,
     pub address: String,
     /// Both are `None` if it does not answer.
-    pub release: Option<hotshard_wire::Release>,
+    pub release: Option<Release>,
     pub health: Option<Health>,
 }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_link::clock;
-use hotshard_map::{MemberState, Placement};
+use hotshard_map::{ClusterVersion, MemberState, Placement};
 use hotshard_wire::Release;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::{Answer, CoordinatorStatus, Question, Witness};
+use super::{Answer, CoordinatorStatus, Overview, Question, Witness};
 use crate::config::check_address;
 use crate::connection::{Connection, within};
 use crate::desk::Event;
@@ -55,6 +55,11 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
             Answer::Impossible(MAY_BE_IN_USE.into())
         }
         Question::Request(request) => {
+            if let Request::Finalize(version) = request
+                && let Some(waits) = upgrade_waits(shared, version).await?
+            {
+                return Ok(Answer::Impossible(waits));
+            }
             match ask_desk(shared, |reply| Event::Request(request, reply)).await? {
                 Ok(progress) => Answer::Progress(progress),
                 Err(refusal @ Refusal::NotLeader) => Answer::NotNow(refusal.to_string()),
@@ -72,6 +77,19 @@ async fn ask_desk<T>(
     let (reply, answer) = oneshot::channel();
     shared.desk.send(event(reply)).await.map_err(|_| io::Error::other(Error::Desk))?;
     answer.await.map_err(|_| io::Error::other(Error::Desk))
+}
+
+/// The processes that keep the cluster from rising to this version, if any do.
+async fn upgrade_waits(shared: &Shared, version: ClusterVersion) -> io::Result<Option<String>> {
+    let Answer::Status(status, coordinators, coordinator_counters) =
+        status(shared, Vec::new()).await?
+    else {
+        unreachable!("it is a status")
+    };
+    let is_done = status.cluster_version == version.to_string();
+    let waits =
+        Overview { status: *status, coordinators, coordinator_counters }.upgrade_waits(version);
+    Ok((!is_done && !waits.is_empty()).then(|| waits.join("; ")))
 }
 
 /// A crash takes a moment to show in a status, and a restart in turn must not go on in that moment.

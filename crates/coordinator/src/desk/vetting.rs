@@ -63,7 +63,7 @@ mod tests {
             cluster: 1,
             wall: UnixMillis(0),
             clock: at(0),
-            started: at(0),
+            ..Grant::default()
         };
         let capped = |millis| cap(grant, Duration::from_millis(millis)).lease_from;
         assert_eq!(

@@ -71,6 +71,7 @@ impl Node {
         let nonce = rand::random();
         let applicant = Applicant {
             nonce,
+            release: hotshard_wire::Release::THIS,
             redis_address: None,
             address: format!("node:{nonce}"),
             index_budget: 1 << 30,

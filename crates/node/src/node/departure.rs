@@ -179,7 +179,13 @@ mod tests {
         let (mut departure, ctx) = (Departure::default(), &mut Context::new(Config::for_tests()));
         let (nonce, address, index_budget, seat, trim, allocations) = Default::default();
         let (applicant, state) = (
-            Applicant { nonce, redis_address: None, address, index_budget },
+            Applicant {
+                nonce,
+                release: hotshard_wire::Release::THIS,
+                redis_address: None,
+                address,
+                index_budget,
+            },
             MemberState::Evicting,
         );
         (ctx.me, ctx.lease) = (Incarnation(1), ctx.now + LEASE);

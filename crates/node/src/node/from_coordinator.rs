@@ -50,14 +50,19 @@ impl Node {
         let cluster = self.coordinators.cluster;
         match message {
             _ if cluster == 0 => {}
-            ToNode::Grant(grant) if grant.cluster != 0 && grant.cluster != cluster => {
-                if !std::mem::replace(&mut self.met_other_cluster, true) {
-                    tracing::error!("{}", Trouble::OtherCluster);
-                }
-                return None;
-            }
             ToNode::Grant(grant) => {
-                self.met_other_cluster &= grant.lease_from.is_none();
+                let refusal = match grant.cluster {
+                    0 => None,
+                    other if other != cluster => Some(Trouble::OtherCluster),
+                    _ => grant.cluster_version.check().err().map(Trouble::Release),
+                };
+                if let Some(trouble) = refusal {
+                    if self.refusal.replace(trouble) != refusal {
+                        tracing::error!("{trouble}");
+                    }
+                    return None;
+                }
+                self.refusal.take_if(|_| grant.lease_from.is_some());
                 if let Some(asked) = grant.lease_from.filter(|asked| *asked <= self.ctx.now) {
                     self.clock_heard(
                         Witness::Coordinator(grant.coordinator, grant.started),
@@ -151,10 +156,6 @@ impl Node {
         let (&me, member) =
             ctx.map.members.iter().find(|(_, member)| member.applicant.nonce == self.nonce)?;
         let settings = ctx.map.settings;
-        assert!(
-            ctx.map.globals.cluster_version <= hotshard_map::ClusterVersion::LATEST,
-            "the cluster uses formats that this release cannot read"
-        );
         tracing::info!(incarnation = me.0, "joined");
         (ctx.me, ctx.seat, ctx.checksums) = (me, member.seat, Checksums::new(settings.seed));
         (ctx.pool, ctx.peers) = (

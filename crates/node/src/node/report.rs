@@ -113,6 +113,7 @@ impl Node {
                     (ctx.config.address.clone(), ctx.config.index_budget());
                 let applicant = Applicant {
                     nonce: self.nonce,
+                    release: hotshard_wire::Release::THIS,
                     redis_address: ctx.config.redis_address.clone(),
                     address,
                     index_budget,
@@ -174,7 +175,6 @@ impl Node {
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,
-            release: Some(hotshard_wire::Release::THIS),
             has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys,
             copy_bytes,

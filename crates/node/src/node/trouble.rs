@@ -26,6 +26,9 @@ pub enum Trouble {
     /// Only a new node can join that cluster.
     #[error("the coordinators now belong to another cluster; restart this node to join that one")]
     OtherCluster,
+    /// The cluster has been upgraded beyond this release, or has yet to be upgraded to the one before it.
+    #[error(transparent)]
+    Release(hotshard_map::Unsupported),
     /// No write can be stored, and few keys can be read if any.
     #[error("fewer than two memory servers are within reach")]
     NoPool,

@@ -77,8 +77,13 @@ impl Pool {
         }
         map.circles.current =
             [[0, 1, 2], [1, 2, 3], [0, 2, 3]].map(|it| it.map(ServerId).into()).into();
-        let applicant =
-            Applicant { nonce: 0, redis_address: None, address: String::new(), index_budget: 1 };
+        let applicant = Applicant {
+            nonce: 0,
+            release: hotshard_wire::Release::THIS,
+            redis_address: None,
+            address: String::new(),
+            index_budget: 1,
+        };
         let (seat, trim, allocations, rack) = Default::default();
         let member =
             Member { applicant, seat, state: MemberState::Active, trim, allocations, rack };

@@ -128,6 +128,8 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
     ] {
         samples.gauge(format!("cluster_{name}"), help, value as f64);
     }
+    let version = [(status.cluster_version.clone(), 1.0)];
+    samples.gauges("cluster_version", "The release whose formats are in use", "version", version);
     if let Some(live) = status.live_bytes {
         samples.gauge("cluster_live_bytes", "Live records, one replica counted", live as f64);
     }

@@ -72,6 +72,7 @@ impl Node {
     pub fn new(nth: usize, index_budget: u64) -> Self {
         let applicant = Applicant {
             nonce: (nth as u64) << 32,
+            release: hotshard_wire::Release::THIS,
             redis_address: None,
             address: format!("node-{nth}"),
             index_budget,

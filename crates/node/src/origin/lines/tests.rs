@@ -41,8 +41,13 @@ impl Rig {
         row.placement.steward = STEWARD.incarnation;
         ctx.map.shards.push(row);
         ctx.map.settings.shards = 2;
-        let applicant =
-            Applicant { nonce: 0, redis_address: None, address: String::new(), index_budget: 1 };
+        let applicant = Applicant {
+            nonce: 0,
+            release: hotshard_wire::Release::THIS,
+            redis_address: None,
+            address: String::new(),
+            index_budget: 1,
+        };
         let (seat, state, trim) = (STEWARD.seat, MemberState::Active, BatchNumber(0));
         let member = Member { applicant, seat, state, trim, allocations: 0, rack: None };
         ctx.map.members.insert(STEWARD.incarnation, member);

@@ -504,7 +504,13 @@ mod tests {
         }
         let (address, seat, trim, allocations, rack) = Default::default();
         let (applicant, state) = (
-            Applicant { nonce: 0, redis_address: None, address, index_budget: 1 },
+            Applicant {
+                nonce: 0,
+                release: hotshard_wire::Release::THIS,
+                redis_address: None,
+                address,
+                index_budget: 1,
+            },
             MemberState::Active,
         );
         ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations, rack });

@@ -576,8 +576,13 @@ mod tests {
             row.draft = Some(row.tables.clone());
             ctx.map.change(hotshard_map::Change::Shard(id, row));
             let (address, seat, trim, allocations, rack) = Default::default();
-            let applicant =
-                hotshard_map::Applicant { nonce: 0, redis_address: None, address, index_budget: 1 };
+            let applicant = hotshard_map::Applicant {
+                nonce: 0,
+                release: hotshard_wire::Release::THIS,
+                redis_address: None,
+                address,
+                index_budget: 1,
+            };
             let state = MemberState::Active;
             let me = hotshard_map::Member { applicant, seat, state, trim, allocations, rack };
             ctx.map.members.insert(ctx.me, me);

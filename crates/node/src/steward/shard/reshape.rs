@@ -295,7 +295,13 @@ mod tests {
         shard.rebuild = Some(Box::default());
         for (state, moves) in [(MemberState::Active, false), (MemberState::Draining, true)] {
             let (address, seat, trim, allocations, rack) = Default::default();
-            let applicant = Applicant { nonce: 0, redis_address: None, address, index_budget: 1 };
+            let applicant = Applicant {
+                nonce: 0,
+                release: hotshard_wire::Release::THIS,
+                redis_address: None,
+                address,
+                index_budget: 1,
+            };
             let member = Member { applicant, seat, state, trim, allocations, rack };
             ctx.map.members.insert(ctx.me, member);
             assert_eq!(rebuild_allows_advice(&ctx, &shard), moves);

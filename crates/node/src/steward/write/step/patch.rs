@@ -41,7 +41,7 @@ impl WriteStep<'_> {
         // An acknowledged write is on two servers, and a pool that is short of room takes no waste.
         let is_sound = map.is_whole(&map.segment(base.segment())?.replicas)
             && !map.is_marked(Mark::LostRecords(base.segment()));
-        let is_allowed = map.allows_patches() && map.globals.space == Space::Ample;
+        let is_allowed = map.globals.space == Space::Ample;
         let (counted, whole) = (base.size() as usize, next.length());
         let is_counted = whole <= counted + counted / MOST_GROWTH;
         (is_allowed && is_sound && is_counted && !self.is_in_victim(base)).then_some(())?;
