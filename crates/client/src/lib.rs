@@ -47,6 +47,7 @@ mod pipeline;
 mod queue;
 mod requests;
 mod resolver;
+mod sets;
 mod shared;
 mod store;
 mod sync;
@@ -58,10 +59,12 @@ pub use give_up::less_hand_back;
 #[doc(hidden)]
 pub use hotshard_format::feed::SURE_NOTE_BYTES;
 pub use hotshard_format::fields::{Field, Fields, FieldsBuf};
+pub use hotshard_format::members::{Members, MembersBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
 pub use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Retimed, Write, WriteId, parse_counter,
+    BadRate, Condition, Decision, Error, Expiry, ExpiryGuard, Outcome, Rate, Retimed, Write,
+    WriteId, parse_counter,
 };
 #[doc(hidden)]
 pub use hotshard_format::write::{IdDigest, Outline};

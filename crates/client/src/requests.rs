@@ -14,8 +14,8 @@ use crate::mailbox::Mailbox;
 use crate::pending::Convert;
 use crate::queue::Parcel;
 use crate::{
-    Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store,
-    Write, WriteId,
+    Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Rate,
+    Store, Write, WriteId,
 };
 
 /// Unwraps the [`Done`] that belongs to a kind of job.
@@ -182,6 +182,21 @@ impl Store {
         expiry: Expiry,
     ) -> Pending<Outcome> {
         self.write_once(key, id, |id| Write::IncrementUpTo { by, most, id, expiry })
+    }
+
+    /// Takes `quantity` tokens from the bucket in this key, or else none.
+    ///
+    /// ```no_run
+    /// # use std::time::Duration;
+    /// # use hotshard_client::{Rate, Store};
+    /// # fn example(store: &Store) -> Result<(), Box<dyn std::error::Error>> {
+    /// let rate = Rate::new(500, 10_000, Duration::from_secs(1))?;
+    /// let decision = rate.decision(1, &store.throttle("pace:7", rate, 1).wait()?);
+    /// println!("may bid: {}, tokens left: {}", decision.allowed, decision.remaining);
+    /// # Ok(()) }
+    /// ```
+    pub fn throttle(&self, key: impl AsRef<[u8]>, rate: Rate, quantity: u64) -> Pending<Outcome> {
+        self.write(key, Write::Throttle { rate, quantity })
     }
 
     pub(crate) fn write_once(

@@ -164,8 +164,11 @@ impl Builder {
     fn slot_of(record: Record<'_>, (tag, start): (u32, u32), checksums: &Checksums) -> Slot {
         let slot = record.slot(tag, start);
         let is_plain = record.role == Role::Value && record.ids.is_empty() && record.loss.is_none();
-        let is_hash = record.kind == Kind::Hash;
-        if is_plain { slot.with_proof(checksums.of_key(record.key), is_hash) } else { slot }
+        // A proof comes with one bit for the kind, so only its record says that a key holds a set.
+        match is_plain && record.kind != Kind::Set {
+            true => slot.with_proof(checksums.of_key(record.key), record.kind == Kind::Hash),
+            false => slot,
+        }
     }
 
     /// Adds bytes that fail their checksum, in place of the record of `slot`, which is damaged in

@@ -16,6 +16,7 @@ use zerocopy::IntoBytes;
 use crate::encoding::append;
 use crate::fields::{Field, FieldsBuf, MARK_BYTES};
 use crate::ids::{BatchNumber, Incarnation, LedgerId, MapVersion};
+use crate::members::MembersBuf;
 use crate::record::{Content, Kind};
 use crate::seen::Seen;
 use crate::time::{NotBehind, UnixMillis};
@@ -160,12 +161,16 @@ pub enum Op {
     ExpireFields,
     /// A restore has given the key an id back.
     Remember,
+    PutSet,
+    AddMembers,
+    RemoveMembers,
+    Throttle,
 }
 
 impl Op {
     /// Whether such a change, which left this `number`, might as well have been the key's first.
     pub fn starts_anew(self, amount: i128, number: i64) -> bool {
-        matches!(self, Self::Set | Self::SetHash | Self::Delete | Self::DeleteIf)
+        matches!(self, Self::Set | Self::SetHash | Self::PutSet | Self::Delete | Self::DeleteIf)
             || self == Self::Add && amount == number.into()
     }
 
@@ -237,6 +242,7 @@ impl<'a> Asked<'a> {
     /// `None` if the write changes nothing by itself. Its expiries count `from` that time.
     pub fn of(write: &'a Write, from: NotBehind, scratch: &'a mut Vec<u8>) -> Option<Self> {
         let with = |op, operand| Self { operand, ..Self::plain(op) };
+        let listing = |op, it: &'a MembersBuf| with(op, it.members().as_fields().as_bytes());
         let count = |op, amount, id| Self { amount, id, ..Self::plain(op) };
         let timed = |op, fields: &'a FieldsBuf, expiry| {
             let amount = match expiry {
@@ -280,6 +286,10 @@ impl<'a> Asked<'a> {
             | Write::GetAndExpireFields { names, expiry } => {
                 timed(Op::SetFieldExpiry, names, *expiry)
             }
+            Write::PutSet { members, .. } => listing(Op::PutSet, members),
+            Write::AddMembers(members) => listing(Op::AddMembers, members),
+            Write::RemoveMembers(members) => listing(Op::RemoveMembers, members),
+            Write::Throttle { quantity, .. } => count(Op::Throttle, (*quantity).into(), None),
             Write::Remember(_) => Self::plain(Op::Remember),
             Write::Inspect
             | Write::Describe
@@ -305,6 +315,8 @@ impl Write {
             Self::SetFields { .. }
             | Self::PutHash { .. }
             | Self::DeleteFields(_)
+            | Self::AddMembers(_)
+            | Self::RemoveMembers(_)
             | Self::ExpireFields { .. }
             | Self::GetAndExpireFields { .. } => 2 * step.payload() + MARK_BYTES,
             Self::PutFields { fields, .. } => {

@@ -13,6 +13,7 @@ pub mod ids;
 pub mod lateness;
 pub mod lease;
 pub mod location;
+pub mod members;
 pub mod packed;
 pub mod patch;
 pub mod peer;

@@ -204,12 +204,11 @@ impl<'a> Message<'a> {
                 let key_length = key.len().try_into().expect("a key is short");
                 SentWrite { request, deadline, patience, key_length, bytes: &bytes }.encode(out);
             }
-            Self::Written(request, ref outcome) if outcome.old.is_none() => {
+            Self::Written(request, ref outcome)
+                if outcome.old.is_none() && outcome.kind != Kind::Set =>
+            {
                 let Outcome { applied, existed, kind, number, old: _ } = **outcome;
-                let is_hash = match kind {
-                    Kind::String => 0,
-                    Kind::Hash => 4,
-                };
+                let is_hash = u8::from(kind == Kind::Hash) << 2;
                 let code = WRITTEN | u8::from(applied) | u8::from(existed) << 1 | is_hash;
                 out.extend_from_slice(Fixed::new(code, request, number.to_le_bytes()).as_bytes())
             }

@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::{Fields, MARK_BYTES};
+use crate::members::Members;
 use crate::patch::Patch;
 use crate::rules::{Rule, upheld};
 use crate::seen::{Chunks, LossMark, Seen};
@@ -44,11 +45,16 @@ const DIGESTED: u16 = 1 << 15;
 /// The shortest value that has a digest.
 const LONG: usize = 4 << 10;
 
-const HASH: u16 = 1;
 const HAS_IDS: u16 = 2;
+/// The other three low bits say what sort of record it is.
+const SORT: u16 = 0b1101;
+const STRING: u16 = 0;
+const HASH: u16 = 1;
 const TOMBSTONE: u16 = 4;
 const CHUNK: u16 = 8;
-const PATCH: u16 = TOMBSTONE | CHUNK;
+const SET: u16 = 9;
+const SET_PATCH: u16 = 12;
+const HASH_PATCH: u16 = 13;
 const LOSS_AT: u32 = u16::BITS - LossMark::BITS;
 
 /// A record's role, kind and mark, as its head has them.
@@ -58,25 +64,30 @@ pub struct Flags(u16);
 impl Flags {
     #[inline]
     pub fn of(record: &Record<'_>) -> Self {
-        Self(
-            (u16::from(record.kind == Kind::Hash) * HASH)
-                | (u16::from(!record.ids.is_empty()) * HAS_IDS)
-                | (u16::from(record.role == Role::Tombstone) * TOMBSTONE)
-                | (u16::from(record.role == Role::Chunk) * CHUNK)
-                | (u16::from(record.role == Role::Patch) * PATCH)
-                | record.loss.map_or(0, |mark| mark.0.get() << LOSS_AT),
-        )
+        let sort = match (record.role, record.kind) {
+            (Role::Value, Kind::String) => STRING,
+            (Role::Value, Kind::Hash) => HASH,
+            (Role::Value, Kind::Set) => SET,
+            (Role::Patch, Kind::Set) => SET_PATCH,
+            (Role::Patch, _) => HASH_PATCH,
+            (Role::Tombstone, _) => TOMBSTONE,
+            (Role::Chunk, _) => CHUNK,
+        };
+        let loss = record.loss.map_or(0, |mark| mark.0.get() << LOSS_AT);
+        Self(sort | (u16::from(!record.ids.is_empty()) * HAS_IDS) | loss)
     }
 
     /// A record that has these and nothing else.
     #[inline]
     pub fn record(self) -> Record<'static> {
-        let kind = if self.0 & HASH == 0 { Kind::String } else { Kind::Hash };
-        let role = match self.0 & (TOMBSTONE | CHUNK) {
-            0 => Role::Value,
-            TOMBSTONE => Role::Tombstone,
-            CHUNK => Role::Chunk,
-            _ => Role::Patch,
+        let (role, kind) = match self.0 & SORT {
+            STRING => (Role::Value, Kind::String),
+            HASH => (Role::Value, Kind::Hash),
+            SET => (Role::Value, Kind::Set),
+            SET_PATCH => (Role::Patch, Kind::Set),
+            HASH_PATCH => (Role::Patch, Kind::Hash),
+            CHUNK => (Role::Chunk, Kind::String),
+            _ => (Role::Tombstone, Kind::String),
         };
         let loss = NonZeroU16::new(self.0 >> LOSS_AT).map(LossMark);
         Record { role, kind, loss, ..Record::default() }
@@ -105,13 +116,33 @@ pub enum Kind {
     String,
     /// Named [`Fields`].
     Hash,
+    /// Distinct [`Members`].
+    Set,
+}
+
+impl Kind {
+    /// What the Redis command `TYPE` calls it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Hash => "hash",
+            Self::Set => "set",
+        }
+    }
+
+    /// Whether its value is encoded as [`Fields`], so that a key with an empty one does not exist.
+    #[doc(hidden)]
+    #[inline]
+    pub fn has_parts(self) -> bool {
+        self != Self::String
+    }
 }
 
 /// What a key holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Content<'a> {
     pub kind: Kind,
-    /// A string's bytes, or a hash's encoded fields.
+    /// A string's bytes, or the encoded fields of a hash or members of a set.
     pub value: &'a [u8],
     pub expires: Option<UnixMillis>,
 }
@@ -121,6 +152,12 @@ impl<'a> Content<'a> {
     #[inline]
     pub fn fields(&self) -> Result<Fields<'a>, Error> {
         (self.kind == Kind::Hash).then_some(Fields::new(self.value)).ok_or(Error::WrongType)
+    }
+
+    /// The members, if it is a set.
+    #[inline]
+    pub fn members(&self) -> Result<Members<'a>, Error> {
+        (self.kind == Kind::Set).then_some(Members::new(self.value)).ok_or(Error::WrongType)
     }
 }
 

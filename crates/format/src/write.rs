@@ -3,14 +3,18 @@
 mod id;
 mod outcome;
 mod restoring;
+mod throttle;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::id::{IdDigest, WriteId};
 pub use self::outcome::{Error, Outcome};
 pub use self::restoring::Restoring;
-use crate::fields::FieldsBuf;
+pub use self::throttle::{BadRate, Decision, Rate};
+use crate::fields::{Fields, FieldsBuf};
 use crate::ids::MapVersion;
+use crate::members::{Members, MembersBuf};
+use crate::record::Kind;
 use crate::seen::{IdUse, Seen};
 use crate::time::UnixMillis;
 use crate::{MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
@@ -18,7 +22,7 @@ use crate::{MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 /// An operation on one key.
 ///
 /// A put replaces whatever the key holds, and deleting or expiring takes any key. All else is meant
-/// for strings or for hashes, and on the other kind ends with [`Error::WrongType`].
+/// for one kind of value, and on another ends with [`Error::WrongType`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Stores a value if `condition` holds.
@@ -39,7 +43,7 @@ pub enum Write {
     /// Changes the expiry of a key that exists, if `guard` allows. A past time deletes the key.
     Expire { expiry: Expiry, guard: ExpiryGuard },
     /// Reads the key by the steward's clock, which deletes it if it has expired. The outcome has
-    /// the value of a string or a hash in `old` and the expiry time, or zero, in `number`.
+    /// a value of any kind in `old` and the expiry time, or zero, in `number`.
     Inspect,
     /// [`Inspect`](Self::Inspect) without the value.
     Describe,
@@ -115,6 +119,15 @@ pub enum Write {
     /// As a step, has the whole list refused where [`Condition::Unguarded`] would be.
     #[doc(hidden)]
     Unguarded(MapVersion),
+    /// Stores a set with just these members if `condition` holds. With none it deletes the key.
+    PutSet { members: MembersBuf, condition: Condition, expiry: Expiry },
+    /// Adds members to a set, which it creates if need be. The expiry stays. `number` counts the new ones.
+    AddMembers(MembersBuf),
+    /// Removes these members, and the key with its last one. `number` counts them.
+    RemoveMembers(MembersBuf),
+    /// Takes `quantity` tokens from the bucket in this key, or else none. It is applied if it took any, and
+    /// [`Rate::decision`] reads the rest of its outcome.
+    Throttle { rate: Rate, quantity: u64 },
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -130,7 +143,7 @@ pub enum Retimed {
 /// The most bytes that one of an outcome's numbers takes.
 const NUMBER_BYTES: usize = 10;
 
-/// The first four are given in `number`, and the others in `old`, as a hash whose other parts are empty.
+/// Lengths, counts and `HasField` are given in `number`, and the others in `old`, as a hash whose other parts are empty.
 #[doc(hidden)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outline {
@@ -148,6 +161,9 @@ pub enum Outline {
         pattern: Vec<u8>,
         with_values: bool,
     },
+    MemberCount,
+    /// Those of these members that a set has.
+    Among(MembersBuf),
 }
 
 /// Refuses a list inside a list before it is read. A short frame of those would use up the stack.
@@ -162,6 +178,15 @@ fn flat_list<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<Write>, D
 }
 
 impl Write {
+    /// The put that gives a key this value of any kind, which is encoded as a read gives it.
+    pub fn put_any(kind: Kind, value: &[u8], condition: Condition, expiry: Expiry) -> Self {
+        match kind {
+            Kind::String => Self::Put { value: value.into(), condition, expiry, return_old: false },
+            Kind::Hash => Self::PutHash { fields: Fields::new(value).into(), condition, expiry },
+            Kind::Set => Self::PutSet { members: Members::new(value).into(), condition, expiry },
+        }
+    }
+
     /// The steps of a list, or else this write alone.
     #[inline]
     pub fn steps(&self) -> &[Self] {
@@ -175,6 +200,7 @@ impl Write {
         self.steps().iter().find_map(|step| match step {
             Self::Put { condition: Condition::Unguarded { since, .. }, .. }
             | Self::PutHash { condition: Condition::Unguarded { since, .. }, .. }
+            | Self::PutSet { condition: Condition::Unguarded { since, .. }, .. }
             | Self::Unguarded(since) => Some(*since),
             _ => None,
         })
@@ -228,7 +254,7 @@ impl Write {
                 | Self::GetFields(_)
                 | Self::GetAndExpireFields { .. }
                 | Self::Outline(Outline::Names | Outline::Values)
-                | Self::Outline(Outline::Times(_) | Outline::Matching { .. })
+                | Self::Outline(Outline::Times(_) | Outline::Matching { .. } | Outline::Among(_))
         )
     }
 
@@ -320,9 +346,14 @@ impl Write {
             _ => 0,
         };
         let encoded = |fields: &FieldsBuf| fields.fields().given_length();
+        let listed = |members: &MembersBuf| members.members().as_fields().as_bytes().len();
         match self {
             Self::Put { value, condition, .. } => [value.len(), compared(condition)],
             Self::PutHash { fields, condition, .. } => [encoded(fields), compared(condition)],
+            Self::PutSet { members, condition, .. } => [listed(members), compared(condition)],
+            Self::AddMembers(members)
+            | Self::RemoveMembers(members)
+            | Self::Outline(Outline::Among(members)) => [listed(members), 0],
             Self::SetFields { fields, .. }
             | Self::PutFields { fields, .. }
             | Self::ExpireFields { names: fields, .. }

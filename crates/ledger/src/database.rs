@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Format 2 has [`appended`] fields to the blocks and the head of the feed.
-const FORMAT: u32 = 2;
+/// Format 2 has [`appended`] fields to the blocks and the head of the feed. Format 3 may hold sets and throttles.
+const FORMAT: u32 = 3;
 pub const DAMAGED: &str = "the ledger's folder is damaged";
 
 /// Opens a database for writing. A new one gets this `table`, and this `head`.

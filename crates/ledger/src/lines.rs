@@ -1,7 +1,7 @@
 //! Changes as JSON Lines.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hotshard_format::feed::{Asked, Group, Note, Op};
@@ -65,8 +65,11 @@ impl Serialize for Line<'_> {
 fn name(asked: Asked<'_>) -> &'static str {
     match asked.op {
         Op::Gap => "gap",
-        Op::SetHash if asked.operand.is_empty() => "delete",
-        Op::Set | Op::SetHash => "set",
+        Op::SetHash | Op::PutSet if asked.operand.is_empty() => "delete",
+        Op::Set | Op::SetHash | Op::PutSet => "set",
+        Op::AddMembers => "sadd",
+        Op::RemoveMembers => "srem",
+        Op::Throttle => "throttle",
         Op::Delete | Op::DeleteIf => "delete",
         Op::Expire => "expire",
         Op::SetExpiry => "ttl",
@@ -135,6 +138,18 @@ impl<M: SerializeMap> Members<M> {
         }
     }
 
+    fn set(&mut self, encoded: &[u8]) -> Result<(), M::Error> {
+        let members = BTreeSet::from_iter(Fields::new(encoded).iter().map(|(name, _)| name));
+        self.add("members", Vec::from_iter(members.iter().map(|it| String::from_utf8_lossy(it))))?;
+        if members.iter().all(|it| str::from_utf8(it).is_ok()) {
+            return Ok(());
+        }
+        self.add(
+            "members_base64",
+            Vec::from_iter(members.iter().map(|it| BASE64_STANDARD.encode(it))),
+        )
+    }
+
     fn details(&mut self, Note { asked, ended }: Note<'_>) -> Result<(), M::Error> {
         asked.id.map_or(Ok(()), |id| self.text("id", id))?;
         if matches!(asked.op, Op::AddToField | Op::AddFloatToField) {
@@ -150,7 +165,9 @@ impl<M: SerializeMap> Members<M> {
                 self.text("value", ended.text)?;
             }
             Op::Set => self.text("value", asked.operand)?,
-            Op::SetHash if asked.operand.is_empty() => {}
+            Op::SetHash | Op::PutSet if asked.operand.is_empty() => {}
+            Op::PutSet | Op::AddMembers | Op::RemoveMembers => self.set(asked.operand)?,
+            Op::Throttle => self.add("amount", asked.amount)?,
             Op::SetHash
             | Op::SetFields
             | Op::AddNewFields

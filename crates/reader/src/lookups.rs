@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use hotshard_format::fields::Fields;
 use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::members::Members;
 use hotshard_format::record::{Content, Kind};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Error;
@@ -371,7 +372,13 @@ impl Lookups {
         self.content(index)?.map_or(Ok(Fields::default()), |content| content.fields())
     }
 
-    /// What the key at `index` holds, of either kind, or `None` if it is absent.
+    /// The answer for the key at `index`, taken as a set. An absent key has no members.
+    #[inline]
+    pub fn members(&self, index: usize) -> Result<Members<'_>, Error> {
+        self.content(index)?.map_or(Ok(Members::default()), |content| content.members())
+    }
+
+    /// What the key at `index` holds, of any kind, or `None` if it is absent.
     #[inline(always)]
     pub fn content(&self, index: usize) -> Result<Option<Content<'_>>, Error> {
         match self.items[index].state {

@@ -16,6 +16,10 @@ pub enum Value {
     Fraction(u64),
     Text(u32),
     Hash(u32),
+    /// The hash whose names are its members.
+    Set(u32),
+    /// A rate limit's, which is some number. Its life says when it is full.
+    Bucket,
     /// Any text that no reply shows and no condition names. All of those behave alike.
     Unseen,
 }
@@ -35,6 +39,12 @@ impl Value {
 pub struct Life {
     pub earliest: u64,
     pub latest: u64,
+}
+
+impl Life {
+    fn overlaps(self, other: Self) -> bool {
+        self.earliest <= other.latest && other.earliest <= self.latest
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -128,6 +138,17 @@ pub enum Verb {
         by: Value,
     },
     GetLife(Option<Value>),
+    GetMembers,
+    AddMembers(u32),
+    RemoveMembers(u32),
+    Throttle {
+        /// The bounds on its steward's clock.
+        now: Life,
+        cost: u64,
+        most: u64,
+        /// The verdict, where those bounds leave it open.
+        in_doubt: bool,
+    },
     /// No client's doing. It marks the time after which some optional steps cannot happen.
     Lapse,
 }
@@ -149,6 +170,8 @@ pub enum Answer {
     Sum(Value),
     /// That of a key or a field, if it exists.
     Life(Option<NewLife>),
+    /// Whether it was allowed, and when the bucket is full.
+    Throttled(bool, Life),
     /// What nothing answers.
     Contradiction,
 }
@@ -161,7 +184,11 @@ impl Answer {
             (
                 Self::Life(Some(NewLife::Set(Some(one)))),
                 Self::Life(Some(NewLife::Set(Some(other)))),
-            ) => one.earliest <= other.latest && other.earliest <= one.latest,
+            ) => one.overlaps(other),
+            (Self::Throttled(seen, one), Self::Throttled(allowed, other)) => {
+                seen == allowed && one.overlaps(other)
+            }
+            (Self::Value(Some(Value::Number(_))), Self::Value(Some(Value::Bucket))) => true,
             (Self::Steps(one), Self::Steps(other)) => {
                 let [one, other] = [one, other].map(|it| tables.answers.get(it));
                 one.len() == other.len()
@@ -204,6 +231,11 @@ impl Tables {
     /// A hash with no fields is an absent key.
     pub fn hash(&self, fields: Fields) -> Option<Value> {
         (!fields.is_empty()).then(|| Value::Hash(self.hashes.number(fields)))
+    }
+
+    /// So is a set with no members.
+    pub fn set(&self, members: Fields) -> Option<Value> {
+        (!members.is_empty()).then(|| Value::Set(self.hashes.number(members)))
     }
 }
 
@@ -262,13 +294,22 @@ impl Verb {
             }
             return (state, Answer::Steps(tables.answers.number(answers)));
         }
+        if self.is_for_sets() {
+            return match old.value {
+                None => self.run_on_set(old, Fields::new(), tables),
+                Some(Value::Set(set)) => self.run_on_set(old, tables.hashes.get(set), tables),
+                Some(_) => (old, Answer::WrongType),
+            };
+        }
         match (old.value, self.is_for_hashes()) {
             (None, true) => self.run_on_hash(old, Fields::new(), tables),
             (Some(Value::Hash(hash)), true) => {
                 self.run_on_hash(old, tables.hashes.get(hash), tables)
             }
             (Some(_), true) => (old, Answer::WrongType),
-            (Some(Value::Hash(_)), false) if !self.takes_any_key() => (old, Answer::WrongType),
+            (Some(Value::Hash(_) | Value::Set(_)), false) if !self.takes_any_key() => {
+                (old, Answer::WrongType)
+            }
             (_, false) => self.run_on_string(old),
         }
     }
@@ -287,6 +328,23 @@ impl Verb {
                 | Self::IncrementFloat { field: Some(_), .. }
                 | Self::GetLife(Some(_))
         )
+    }
+
+    pub fn is_for_sets(self) -> bool {
+        matches!(self, Self::GetMembers | Self::AddMembers(_) | Self::RemoveMembers(_))
+    }
+
+    fn run_on_set(self, old: State, mut members: Fields, tables: &Tables) -> (State, Answer) {
+        let before = members.len();
+        match self {
+            Self::AddMembers(given) => members.extend(tables.hashes.get(given)),
+            Self::RemoveMembers(given) => {
+                tables.hashes.get(given).keys().for_each(|it| _ = members.remove(it))
+            }
+            _ => return (old, Answer::Value(old.value)),
+        }
+        let (count, value) = (members.len().abs_diff(before), tables.set(members));
+        (State { value, life: value.and(old.life), lives: None }, Answer::Number(count as i64))
     }
 
     /// Whether it neither shows nor compares what the key holds.
@@ -391,6 +449,12 @@ impl Verb {
             (Self::Expire(life), _) => {
                 (State { life: life.after(old), ..old }, Answer::Applied(true))
             }
+            (Self::Throttle { .. }, None) if old.value != Some(Value::Bucket) => {
+                (old, Answer::NotAnInteger)
+            }
+            (Self::Throttle { now, cost, most, in_doubt }, _) => {
+                throttle(old, now, (cost, most), in_doubt)
+            }
             (Self::GetLife(_), _) => (old, Answer::Life(old.value.map(|_| NewLife::Set(old.life)))),
             (Self::IncrementFloat { by, .. }, _) => match float_sum(old.value, by) {
                 Some(sum) => (State { value: Some(sum), ..old }, Answer::Sum(sum)),
@@ -420,6 +484,19 @@ impl Verb {
             _ => (old, Answer::Value(old.value)),
         }
     }
+}
+
+fn throttle(old: State, now: Life, (cost, most): (u64, u64), in_doubt: bool) -> (State, Answer) {
+    let was = old.life.unwrap_or(Life { earliest: 0, latest: 0 });
+    let has_room = |full: u64, now: u64| full.saturating_sub(now).saturating_add(cost) <= most;
+    let allowed =
+        has_room(was.latest, now.earliest) || in_doubt && has_room(was.earliest, now.latest);
+    let later =
+        |one: u64, other: u64| one.max(other).saturating_add(if allowed { cost } else { 0 });
+    let full =
+        Life { earliest: later(was.earliest, now.earliest), latest: later(was.latest, now.latest) };
+    let new = State { value: Some(Value::Bucket), life: Some(full), lives: None };
+    (if allowed { new } else { old }, Answer::Throttled(allowed, full))
 }
 
 /// An absent value counts as zero.

@@ -79,6 +79,15 @@ pub enum Action {
     /// Answers [`Reply::Number`] with 1 if it set the field's expiry, 0 if the guard kept it from that, and -2
     /// if there is no such field.
     ExpireFieldIf { name: Vec<u8>, expiry: Expiry, guard: Guard },
+    /// Answers [`Reply::Members`] with all of a set's. An absent key has none.
+    GetMembers,
+    /// Answers [`Reply::Number`] with how many are new.
+    AddMembers(Vec<Vec<u8>>),
+    /// Answers [`Reply::Number`] with how many the set had. The key goes with its last member.
+    RemoveMembers(Vec<Vec<u8>>),
+    /// Puts off the time at which a bucket is full by `cost` nanoseconds, unless that would then be over `most`
+    /// away. Answers [`Reply::Throttled`]. No other write may store a number in the key.
+    Throttle { cost: u64, most: u64 },
 }
 
 /// What a field's expiry must be for a new one to replace it. None counts as later than any.
@@ -95,7 +104,7 @@ pub type Field = (Vec<u8>, Vec<u8>);
 
 impl Action {
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Get | Self::GetFields | Self::GetExpiry(_))
+        matches!(self, Self::Get | Self::GetFields | Self::GetMembers | Self::GetExpiry(_))
     }
 
     /// A put with no condition and no expiry.
@@ -137,7 +146,7 @@ pub enum Reply {
     Steps(Vec<Reply>),
     NotAnInteger,
     Overflow,
-    /// The key holds a hash and the action is for strings, or the other way round.
+    /// The key holds another kind of value than the action is for.
     WrongType,
     /// `TRYAGAIN`, `OOM`, `DATALOSS` or a late key. It must never take effect.
     Refused,
@@ -151,6 +160,13 @@ pub enum Reply {
     Sum(Vec<u8>),
     /// It has none if the key or the field is absent.
     Expiry(Option<Expiry>),
+    /// In any order.
+    Members(Vec<Vec<u8>>),
+    /// With the least and the most nanoseconds until the bucket is full.
+    Throttled {
+        allowed: bool,
+        full_in: [u64; 2],
+    },
 }
 
 /// A write whose node died is final this many nanoseconds after it began.
@@ -207,6 +223,12 @@ impl fmt::Display for Action {
             Self::Expire(expiry) => write!(f, "expire {expiry:?}"),
             Self::DeleteIfEquals(value) => write!(f, "delete if {}", Quoted(value)),
             Self::Once { id, action } => write!(f, "{action} with id {id:x}"),
+            Self::GetMembers => write!(f, "get members"),
+            Self::AddMembers(members) | Self::RemoveMembers(members) => {
+                f.write_str(if matches!(self, Self::AddMembers(_)) { "add " } else { "remove " })?;
+                list(f, members.iter().map(|it| Quoted(it)))
+            }
+            Self::Throttle { cost, most } => write!(f, "take {cost} ns of a bucket of {most}"),
             Self::GetFields => write!(f, "get fields"),
             Self::SetFields { fields, replace } => {
                 f.write_str(if *replace { "set fields " } else { "add fields " })?;
@@ -262,6 +284,10 @@ impl fmt::Display for Reply {
             Self::WrongType => write!(f, "wrong type"),
             Self::IdReused => write!(f, "id reused"),
             Self::Fields(fields) => list(f, fields.iter().map(show_field)),
+            Self::Members(members) => list(f, members.iter().map(|it| Quoted(it))),
+            Self::Throttled { allowed, full_in } => {
+                write!(f, "allowed: {allowed}, full in {full_in:?} ns")
+            }
             Self::Steps(replies) => list(f, replies),
             Self::Refused => write!(f, "refused"),
             Self::Unknown => write!(f, "unknown"),

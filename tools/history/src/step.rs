@@ -34,7 +34,9 @@ impl Step {
     pub fn only_reads(&self) -> bool {
         match (self.verb, self.answer) {
             (Verb::Put { test, .. }, Some(Answer::Value(old))) => !test.holds(old),
-            (Verb::Get | Verb::GetFields | Verb::GetLife(_), _)
+            (Verb::Get | Verb::GetFields | Verb::GetMembers | Verb::GetLife(_), _)
+            | (Verb::AddMembers(_) | Verb::RemoveMembers(_), Some(Answer::Number(0)))
+            | (_, Some(Answer::Throttled(false, _)))
             | (Verb::ExpireFieldIf { .. }, Some(Answer::Number(..1)))
             | (Verb::Delete { .. }, Some(Answer::Value(None))) => true,
             (_, Some(Answer::Applied(applied) | Answer::Spent { applied, .. })) => !applied,
@@ -83,9 +85,13 @@ impl Step {
     /// Whether it may leave a value that [`Self::written`] does not name, other than a counter's.
     pub fn is_opaque(&self) -> bool {
         (self.verb.is_for_hashes()
+            || self.verb.is_for_sets()
             || matches!(
                 self.verb,
-                Verb::Atomic(_) | Verb::IncrementUpTo(..) | Verb::IncrementFloat { .. }
+                Verb::Atomic(_)
+                    | Verb::IncrementUpTo(..)
+                    | Verb::IncrementFloat { .. }
+                    | Verb::Throttle { .. }
             ))
             && !self.only_reads()
     }
@@ -111,7 +117,7 @@ impl Step {
             | Verb::PutFields { life, .. }
             | Verb::ExpireFieldIf { life, .. }
             | Verb::ExpireFields { life, .. } => matches!(life, NewLife::Set(Some(_))),
-            verb => matches!(verb, Verb::Atomic(_)),
+            verb => matches!(verb, Verb::Atomic(_) | Verb::Throttle { .. }),
         }
     }
 }

@@ -54,6 +54,9 @@ impl<'a> Translator<'a> {
         if let Verb::ExpireFieldIf { in_doubt, .. } = &mut verb {
             *in_doubt = answer != Some(Answer::Number(0));
         }
+        if let Verb::Throttle { in_doubt, .. } = &mut verb {
+            *in_doubt = !matches!(answer, Some(Answer::Throttled(false, _)));
+        }
         Some(Step { verb, answer, call, end, lapses, origin })
     }
 
@@ -68,6 +71,14 @@ impl<'a> Translator<'a> {
                 let fields = self.fields(fields);
                 Answer::Value(self.tables.hash(fields))
             }
+            Reply::Members(ref members) => {
+                let members = self.members(members);
+                Answer::Value(self.tables.set(members))
+            }
+            Reply::Throttled { allowed, full_in: [least, most] } => Answer::Throttled(
+                allowed,
+                self.widened(of.call.saturating_add(least), of.end.saturating_add(most)),
+            ),
             Reply::Steps(ref replies) => {
                 let answer = |reply| self.answer(reply, of).unwrap_or(Answer::Contradiction);
                 let answers = replies.iter().map(answer).collect();
@@ -101,6 +112,19 @@ impl<'a> Translator<'a> {
             Action::Expire(expiry) => Verb::Expire(self.life(expiry, call, end)),
             Action::Once { ref action, .. } => self.verb(action, call, end),
             Action::GetFields => Verb::GetFields,
+            Action::GetMembers => Verb::GetMembers,
+            Action::AddMembers(ref members) => {
+                Verb::AddMembers(tables.hashes.number(self.members(members)))
+            }
+            Action::RemoveMembers(ref members) => {
+                Verb::RemoveMembers(tables.hashes.number(self.members(members)))
+            }
+            Action::Throttle { cost, most } => Verb::Throttle {
+                now: self.widened(call, end.unwrap_or(u64::MAX)),
+                cost,
+                most,
+                in_doubt: true,
+            },
             Action::SetFields { ref fields, replace } => {
                 Verb::SetFields { fields: tables.hashes.number(self.fields(fields)), replace }
             }
@@ -150,6 +174,10 @@ impl<'a> Translator<'a> {
         fields.iter().map(|(name, value)| (self.value(name), self.value(value))).collect()
     }
 
+    fn members(&mut self, members: &'a [Vec<u8>]) -> Fields {
+        members.iter().map(|member| (self.value(member), Value::Unseen)).collect()
+    }
+
     fn value(&mut self, bytes: &'a [u8]) -> Value {
         let fraction = || spelled::<f64>(bytes).filter(|it| it.is_finite() && it.fract() != 0.0);
         let number = spelled(bytes).map(Value::Number).or_else(|| fraction().map(Value::of_float));
@@ -177,8 +205,14 @@ impl<'a> Translator<'a> {
                 (call.saturating_add(span), end.unwrap_or(u64::MAX).saturating_add(span))
             }
         };
-        let (earliest, latest) =
-            (earliest.saturating_sub(self.slack[0]), latest.saturating_add(self.slack[1]));
-        NewLife::Set(Some(Life { earliest, latest }))
+        NewLife::Set(Some(self.widened(earliest, latest)))
+    }
+
+    /// What a steward's clock may show between these two times.
+    fn widened(&self, earliest: u64, latest: u64) -> Life {
+        Life {
+            earliest: earliest.saturating_sub(self.slack[0]),
+            latest: latest.saturating_add(self.slack[1]),
+        }
     }
 }

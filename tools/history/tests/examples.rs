@@ -368,3 +368,31 @@ fn saved_histories_merge_and_damaged_ones_are_refused() {
     assert!(History::from_bytes(&saved[1..]).is_err());
     assert!(History::from_bytes(&saved[..saved.len() - 1]).is_err());
 }
+
+#[test]
+fn a_set_must_keep_its_members_and_its_kind() {
+    let names = |names: &str| Vec::from_iter(names.split(' ').map(Vec::from));
+    let added = || (Action::AddMembers(names("a b a")), Number(2));
+    let removed = || (Action::RemoveMembers(names("b c")), Number(1));
+    let then = |last| in_turn([added(), removed(), last]);
+    assert_eq!(then((Action::GetMembers, Reply::Members(names("a")))), Linearizable);
+    assert_eq!(then((Action::GetFields, Reply::WrongType)), Linearizable);
+    assert_eq!(then((Action::GetMembers, Reply::Members(names("a b")))), Violated);
+    assert_eq!([then(added()), then(removed()), then((Get, ABSENT))], [Violated; 3]);
+}
+
+#[test]
+fn a_rate_limit_must_neither_forget_tokens_nor_withhold_them() {
+    let take = |call, allowed, full_in| {
+        let reply = Reply::Throttled { allowed, full_in: [full_in; 2] };
+        (call, call + 1, Action::Throttle { cost: 1000, most: 2000 }, reply)
+    };
+    let then =
+        |last| history([take(0, true, 1000), take(10, true, 1990), last]).check(&EXACT).verdict();
+    for right in [take(20, false, 1980), take(1100, true, 1900), take(5000, true, 1000)] {
+        assert_eq!(then(right), Linearizable);
+    }
+    for wrong in [take(20, true, 1980), take(1100, false, 900), take(1100, true, 1000)] {
+        assert_eq!(then(wrong), Violated);
+    }
+}

@@ -115,6 +115,8 @@ pub struct Load {
     pub reuses_ids: bool,
     /// More keys are hashes, whose fields expire and hold budgets, and some counters are caps.
     pub campaigns: bool,
+    /// Most keys are sets or rate limits.
+    pub audiences: bool,
     /// If not 0, most of the first keys are hashes of about this length.
     pub large_hash_bytes: usize,
     pub expiring_percent: u64,

@@ -127,6 +127,14 @@ impl Plan {
         self
     }
 
+    /// Has the clients use [sets and rate limits](Load::audiences), and gives the pool the room for those.
+    pub fn with_audiences(mut self) -> Self {
+        self.load.audiences = true;
+        let segment = u64::from(self.setup.segment_bytes);
+        self.setup.region_bytes += (self.load.keys as u64 * (2 << 10)).next_multiple_of(segment);
+        self
+    }
+
     /// Has the clients change [large hashes](Load::large_hash_bytes) too, and gives the pool the room for those.
     pub fn with_large_hashes(mut self) -> Self {
         let (segment, sharers) =
@@ -312,6 +320,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         hurried_percent: dice.pick(&[1, 1, 10, 50]),
         reuses_ids: true,
         campaigns: false,
+        audiences: false,
         large_hash_bytes: 0,
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use hotshard_format::fields::Fields;
+use hotshard_format::members::Members;
 use hotshard_format::record::Kind;
 use hotshard_format::write::{self, Error, Outcome, Retimed, Write, WriteId, parse_counter};
 use hotshard_history::{Action, Condition, Expiry, Field, Reply};
@@ -65,6 +66,11 @@ pub fn action(write: &Write) -> Action {
         },
         // Clients that want values name every field that they use.
         Write::GetFields(_) => Action::GetFields,
+        Write::AddMembers(members) => Action::AddMembers(listed(members.members())),
+        Write::RemoveMembers(members) => Action::RemoveMembers(listed(members.members())),
+        Write::Throttle { rate, quantity } => {
+            Action::Throttle { cost: rate.cost(*quantity), most: rate.cost(rate.tokens()) }
+        }
         Write::Atomic(steps) => Action::Atomic(steps.iter().map(action).collect()),
         _ => unreachable!("no client sends {write:?}"),
     }
@@ -83,10 +89,17 @@ fn pairs(fields: Fields<'_>) -> Vec<Field> {
     fields.iter().map(|(name, value)| (name.into(), value.into())).collect()
 }
 
-/// A read that found a value of either kind, or none.
+fn listed(members: Members<'_>) -> Vec<Vec<u8>> {
+    members.iter().map(Vec::from).collect()
+}
+
+/// A read that found a value of any kind, or none.
 pub fn read(found: Option<(Kind, &[u8])>) -> (Action, Reply) {
     match found {
         Some((Kind::Hash, value)) => (Action::GetFields, Reply::Fields(pairs(Fields::new(value)))),
+        Some((Kind::Set, value)) => {
+            (Action::GetMembers, Reply::Members(listed(Members::new(value))))
+        }
         _ => (Action::Get, Reply::Value(found.map(|(_, value)| value.into()))),
     }
 }
@@ -110,15 +123,20 @@ pub fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
     };
     match action {
         Action::Once { action, .. } => reply(action, Ok(outcome)),
-        Action::Get if outcome.existed && outcome.kind == Kind::Hash => Reply::WrongType,
+        Action::Get if outcome.existed && outcome.kind != Kind::String => Reply::WrongType,
         Action::Get
         | Action::Put { return_old: true, .. }
         | Action::Delete { return_old: true } => Reply::Value(outcome.old),
         Action::GetFields | Action::ExpireFields { return_old: true, .. } => {
             Reply::Fields(pairs(Fields::new(&outcome.old.unwrap_or_default())))
         }
-        Action::Increment(_) | Action::SetFields { .. } | Action::DeleteField(_) => {
-            Reply::Number(outcome.number)
+        Action::Increment(_)
+        | Action::SetFields { .. }
+        | Action::DeleteField(_)
+        | Action::AddMembers(_)
+        | Action::RemoveMembers(_) => Reply::Number(outcome.number),
+        Action::Throttle { .. } => {
+            Reply::Throttled { allowed: outcome.applied, full_in: [outcome.number as u64; 2] }
         }
         // A sum of floats comes as text.
         Action::IncrementField(..) => match &outcome.old {

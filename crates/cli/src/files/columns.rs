@@ -23,18 +23,28 @@ pub struct ColumnOptions {
     /// Store each row as a hash, with these columns as its fields
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "value_column")]
     field_columns: Vec<String>,
+    /// Store each row as a set, whose members are the list in this column
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["value_column", "field_columns"])]
+    members_column: Option<String>,
 }
 
 impl ColumnOptions {
     pub fn reads(&self, name: &str) -> bool {
-        let chosen = [&self.key_column, &self.value_column].into_iter().chain(&self.field_columns);
+        let chosen = [&self.key_column, &self.value_column]
+            .into_iter()
+            .chain(&self.field_columns)
+            .chain(&self.members_column);
         chosen.map(String::as_str).chain(FIXED_NAMES).any(|it| plain(it) == plain(name))
     }
 
     /// The columns that a file must have, for a message.
     pub fn needed(&self) -> String {
         match &self.field_columns[..] {
-            [] => format!("{:?} and {:?}", self.key_column, self.value_column),
+            [] => format!(
+                "{:?} and {:?}",
+                self.key_column,
+                self.members_column.as_ref().unwrap_or(&self.value_column)
+            ),
             fields => format!("{:?} and {fields:?}", self.key_column),
         }
     }
@@ -49,6 +59,7 @@ pub struct Layout {
     base64: Option<usize>,
     delete: Option<usize>,
     fields: Vec<(String, usize)>,
+    set: Option<usize>,
     /// Columns that the format reads by itself.
     pub own: Vec<Option<usize>>,
     pub ttl: Option<usize>,
@@ -74,17 +85,23 @@ impl Layout {
             let Some(at) = column(name)? else { return Ok(None) };
             fields.push((name.clone(), at));
         }
-        let unless_hash = |name| if fields.is_empty() { column(name) } else { Ok(None) };
+        let set = match options.members_column.as_deref().map(column).transpose()? {
+            Some(None) => return Ok(None),
+            set => set.flatten(),
+        };
+        let of_string =
+            |name| if fields.is_empty() && set.is_none() { column(name) } else { Ok(None) };
         let layout = Self {
             names: names.into(),
             key,
-            value: unless_hash(&options.value_column)?,
-            base64: unless_hash(BASE64)?,
+            value: of_string(&options.value_column)?,
+            base64: of_string(BASE64)?,
             delete: column(DELETE)?,
-            own: own.iter().map(|name| unless_hash(name)).collect::<Result<_>>()?,
+            own: own.iter().map(|name| of_string(name)).collect::<Result<_>>()?,
             ttl: column(TTL)?,
             expires: column(EXPIRES)?,
             fields,
+            set,
         };
         Ok(layout.content().map(|_| layout))
     }
@@ -92,12 +109,12 @@ impl Layout {
     /// The first of the columns that say what becomes of the key.
     pub fn content(&self) -> Option<usize> {
         let (field, own) = (self.fields.first().map(|it| it.1), self.own.first().copied());
-        self.value.or(self.base64).or(field).or(own.flatten()).or(self.delete)
+        self.value.or(self.base64).or(field).or(self.set).or(own.flatten()).or(self.delete)
     }
 
     pub fn reads(&self, at: usize) -> bool {
-        let Self { key, value, base64, delete, ttl, expires, .. } = *self;
-        [Some(key), value, base64, delete, ttl, expires].contains(&Some(at))
+        let Self { key, value, base64, delete, set, ttl, expires, .. } = *self;
+        [Some(key), value, base64, delete, set, ttl, expires].contains(&Some(at))
             || self.own.contains(&Some(at))
             || self.fields.iter().any(|field| field.1 == at)
     }
@@ -142,6 +159,7 @@ impl Layout {
             value: optional(self.value)?.unwrap_or_default(),
             base64: base64.map_or(Cell::Null, Cell::Base64),
             fields: (!fields.is_empty()).then_some(fields),
+            set: optional(self.set)?,
             delete: optional(self.delete)?.unwrap_or_default(),
             expiry: expiry::parse(ttl, expires)?,
             ..Members::default()

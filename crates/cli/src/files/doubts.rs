@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use hotshard_format::write::parse_counter;
 
 use super::label::Sign;
@@ -64,26 +64,19 @@ pub fn quoted(bytes: &[u8]) -> String {
     format!("{:?}{more}", String::from_utf8_lossy(&bytes[..bytes.len().min(SHOWN_BYTES)]))
 }
 
-/// Refuses a key that an export has spoilt, since nobody could ask for it and rows would collapse.
-pub fn refuse_spoilt_key(key: &[u8]) -> Result<()> {
-    const HINT: &str = "or pass --as-written if the key is meant";
-    ensure!(
-        !ends_in_rounded_number(key),
-        "the key {} is a number that a spreadsheet or a data frame has rounded, so different ids \
-         would become one key. Export the column as text, {HINT}",
-        quoted(key)
-    );
-    ensure!(
-        !PLACEHOLDERS.contains(&key),
-        "the key {} is what an export writes for a missing one. Remove the row, {HINT}",
-        quoted(key)
-    );
-    ensure!(
-        !(key.starts_with(b"=\"") && key.ends_with(b"\"")),
-        "the key {} is a spreadsheet formula. Export the id alone, {HINT}",
-        quoted(key)
-    );
-    Ok(())
+/// Refuses a key or a member that an export has spoilt, since nobody could ask for it and several would collapse.
+pub fn refuse_spoilt_id(noun: &str, id: &[u8]) -> Result<()> {
+    let (what, fix) = if ends_in_rounded_number(id) {
+        let what = "a number that a spreadsheet or a data frame has rounded, so different ids would become one";
+        (format!("{what} {noun}"), "Export the column as text")
+    } else if PLACEHOLDERS.contains(&id) {
+        ("what an export writes for a missing one".into(), "Remove the row")
+    } else if id.starts_with(b"=\"") && id.ends_with(b"\"") {
+        ("a spreadsheet formula".into(), "Export the id alone")
+    } else {
+        return Ok(());
+    };
+    bail!("the {noun} {} is {what}. {fix}, or pass --as-written if the {noun} is meant", quoted(id))
 }
 
 /// Notes what is doubtful in the row.

@@ -10,7 +10,7 @@
 //!
 //! Kind 0 is a string. Kind 1 is a hash, whose value is a name and a value for each field, each of
 //! them after its length in LEB128. From version 4 on, [marks](hotshard_format::fields) say when
-//! fields expire. In version 1 an entry has no kind, and is a string. Versions 1
+//! fields expire. From version 6 on, kind 2 is a set, encoded as a hash with empty values. In version 1 an entry has no kind, and is a string. Versions 1
 //! and 2 have no [`Era`], and those before 5 no [`Label`].
 //!
 //! A checksum is XXH3-64 of the block's entries, seeded with the checksum before it; the first seed
@@ -23,6 +23,7 @@ use std::io::{self, BufRead, Read, Write};
 use anyhow::{Context, Result, anyhow, ensure};
 use hotshard_control::Era;
 use hotshard_format::fields::{Fields, FieldsBuf};
+use hotshard_format::members::Members;
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
@@ -34,9 +35,9 @@ use super::{MAX_ROW_BYTES, Notes, Row, Rows, buffered, compression, head, jsonl,
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
 /// How the extension begins that an earlier dump gets if it must be kept.
 pub const KEPT: &str = "kept-";
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 /// By their numbers in an entry.
-const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
+const KINDS: [Kind; 3] = [Kind::String, Kind::Hash, Kind::Set];
 
 /// A block is closed once it is this long. With the longest entry it stays under the limit.
 const FULL_BLOCK: usize = 256 << 10;
@@ -239,5 +240,10 @@ fn split_entry<'a>(rest: &mut &'a [u8], version: u16) -> Option<Row<'a>> {
     };
     let (key, value) = (take(key_length.into())?, take(value_length as usize)?);
     let row = Row { key: key.into(), kind, value: value.into(), expiry, ..Row::default() };
-    (kind == Kind::String || Fields::new(value).is_whole()).then_some(row)
+    let is_whole = match kind {
+        Kind::String => true,
+        Kind::Hash => Fields::new(value).is_whole(),
+        Kind::Set => Members::new(value).is_whole(),
+    };
+    is_whole.then_some(row)
 }

@@ -91,7 +91,7 @@ impl Columns {
     pub fn compare(&mut self, row: &mut Row) {
         let Some(gaps) = &mut row.gaps else { return };
         gaps.expiry.compare(&mut self.has_expiry);
-        if row.kind == Kind::String {
+        if row.kind != Kind::Hash {
             return;
         }
         gaps.field_expiry.compare(&mut self.has_field_expiry);
@@ -123,7 +123,7 @@ impl Row<'_> {
     /// Whether there is a live key that it could [harm](Self::harm_to), or [take something](Self::note_loss) from.
     pub fn may_harm(&self) -> bool {
         let Some(gaps) = self.gaps else { return false };
-        let may_take = self.kind == Kind::Hash || gaps.expiry == ExpiryGap::Blank;
+        let may_take = self.kind.has_parts() || gaps.expiry == ExpiryGap::Blank;
         gaps.columns || !self.deletes() && (gaps.digits || may_take && !self.merges)
     }
 
@@ -134,7 +134,7 @@ impl Row<'_> {
         };
         let key = || format!("{at}: the key {}", quoted(&self.key));
         if self.kind != live.kind {
-            note(key(), "changes between a string and a hash; so may others");
+            note(key(), "changes its type; so may others");
         } else if self.kind == Kind::Hash
             && let new = BTreeSet::from_iter(Fields::new(&self.value).iter().map(|it| it.0))
             && let Some((name, _)) = Fields::new(live.value).iter().find(|it| !new.contains(it.0))
@@ -146,12 +146,19 @@ impl Row<'_> {
         }
     }
 
-    /// The harm of merging it into a key of the other kind.
+    fn content_name(&self) -> &'static str {
+        match self.kind {
+            Kind::String => "a value",
+            Kind::Hash => "fields",
+            Kind::Set => "members",
+        }
+    }
+
+    /// The harm of merging it into a key of another kind.
     pub fn clash(&self) -> String {
-        let (own, other) =
-            if self.kind == Kind::Hash { ("fields", "a string") } else { ("a value", "a hash") };
+        let own = self.content_name();
         format!(
-            "{own} cannot be merged into {}, which holds {other}. Mend the row",
+            "{own} cannot be merged into {}, which holds another type. Mend the row",
             quoted(&self.key)
         )
     }
@@ -188,13 +195,14 @@ impl Row<'_> {
                  -1 as {TTL} for none"
             )),
             (Kind::String, Kind::String) => spoils(&self.value, live.value),
-            (Kind::String, Kind::Hash) => spoils_text(&self.value, b"").then(|| {
-                let new = quoted(&self.value);
-                format!("the value {new} looks like a placeholder, and would replace the hash {key}. Fill it in")
+            (Kind::String, Kind::Hash | Kind::Set) => spoils_text(&self.value, b"").then(|| {
+                let (new, kind) = (quoted(&self.value), live.kind.name());
+                format!("the value {new} looks like a placeholder, and would replace the {kind} {key}. Fill it in")
             }),
-            (Kind::Hash, Kind::String) => parse_counter(live.value).map(|old| {
-                format!("fields would replace the counter {old} of {key}. Mend the row")
+            (Kind::Hash | Kind::Set, Kind::String) => parse_counter(live.value).map(|old| {
+                format!("{} would replace the counter {old} of {key}. Mend the row", self.content_name())
             }),
+            (Kind::Set, _) | (_, Kind::Set) => None,
             (Kind::Hash, Kind::Hash) => {
                 let new = BTreeMap::from_iter(Fields::new(&self.value).entries().map(|it| (it.name, it)));
                 let states_expiry = self.states_expiry();

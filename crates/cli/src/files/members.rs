@@ -14,7 +14,7 @@ use indexmap::IndexMap;
 use super::expiry::{self, FIELD_EXPIRES};
 use super::gaps::ExpiryGap;
 use super::missing::{Cell, SKIP_HINT};
-use super::{Gaps, Notes, Options, Place, Row, doubts, quoted};
+use super::{Gaps, Notes, Options, Place, Row, doubts, quoted, sets};
 
 pub const BASE64: &str = "value_base64";
 pub const FIELDS: &str = "fields";
@@ -31,6 +31,8 @@ pub struct Members<'a> {
     pub fields: Option<Named<'a>>,
     /// `None` if the row has no place for them.
     pub field_expiries: Option<Named<'a>>,
+    /// A set's members, if the row has a place for them.
+    pub set: Option<Cell<'a>>,
     pub delete: Cell<'a>,
     pub expiry: (Expiry, ExpiryGap),
     /// It has fewer columns than the header.
@@ -43,7 +45,7 @@ impl<'a> Members<'a> {
     pub fn into_row(mut self, at: Place, options: &Options, notes: &mut Notes) -> Result<Row<'a>> {
         let is_exact = options.as_written || self.era.is_some();
         if !is_exact {
-            doubts::refuse_spoilt_key(&self.key)?;
+            doubts::refuse_spoilt_id("key", &self.key)?;
         }
         let (field_expiry, lasting) = self.field_gaps();
         let content = self.take_content(is_exact, at, options, notes)?;
@@ -87,16 +89,24 @@ impl<'a> Members<'a> {
             (one, other) | (other, one) if other.looks_missing() => one,
             _ => bail!("give a value or {BASE64}, not both"),
         };
-        let has_fields = || self.fields.iter().flatten().any(|(_, cell)| !cell.looks_missing());
+        let has_fields = self.fields.iter().flatten().any(|(_, cell)| !cell.looks_missing());
+        let has_other = !value.looks_missing() || has_fields;
+        let has_set =
+            self.set.as_ref().is_some_and(|it| !it.looks_missing() && it.as_written() != b"[]");
         if is_true(&self.delete)? {
             ensure!(
-                value.looks_missing() && !has_fields(),
+                !has_other && !has_set,
                 "{DELETE} is true, but the row has a value too. Leave one of them out"
             );
             return Ok(Some((Kind::Hash, Bytes::default())));
         }
+        if let Some(list) = self.set.take().filter(|_| has_set || !has_other) {
+            ensure!(!has_other, "give a value, fields or members, but only one of them");
+            ensure!(self.expiries()?.is_empty(), "{FIELD_EXPIRES} is only for a row with fields");
+            return Ok(sets::read(list, is_exact, options)?.map(|members| (Kind::Set, members)));
+        }
         if self.fields.is_none() || !value.looks_missing() {
-            ensure!(!has_fields(), "give a value or fields, not both");
+            ensure!(!has_fields, "give a value or fields, not both");
             ensure!(
                 self.expiries()?.values().all(Option::is_none),
                 "{FIELD_EXPIRES} is only for a row with fields"

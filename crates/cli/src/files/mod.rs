@@ -17,6 +17,7 @@ mod members;
 mod missing;
 mod parquet;
 pub mod parts;
+mod sets;
 pub mod steady;
 mod text;
 
@@ -59,7 +60,7 @@ pub struct Options {
     /// The file's format [default: by its first bytes, else jsonl if named so, else csv]
     #[arg(long)]
     pub format: Option<Format>,
-    /// Set only a row's fields, and keep the hash's others. An expiry stays unless the row has one
+    /// Set only a row's fields or members, and keep the key's others. An expiry stays unless the row has one
     #[arg(long)]
     pub merge: bool,
     /// Leave a key as it is if its row's value is missing, as an empty one, NULL, \N or NaN is
@@ -109,7 +110,7 @@ pub struct Empty;
 pub struct Row<'a> {
     pub key: Cow<'a, [u8]>,
     pub kind: Kind,
-    /// A string's bytes, or a hash's encoded fields.
+    /// A string's bytes, or the encoded fields of a hash or members of a set.
     pub value: Cow<'a, [u8]>,
     /// The encoded names of the fields that are said to have no expiry, where others are left blank.
     pub lasting: Cow<'a, [u8]>,
@@ -126,7 +127,7 @@ impl Row<'_> {
     fn within_limits(self) -> Result<Self> {
         ensure!(self.key.len() <= MAX_KEY, Error::KeyTooLong);
         let length = match self.kind {
-            Kind::String => self.value.len(),
+            Kind::String | Kind::Set => self.value.len(),
             Kind::Hash => Fields::new(&self.value).given_length(),
         };
         ensure!(length <= MAX_VALUE, Error::ValueTooLong);
@@ -175,6 +176,7 @@ impl Row<'_> {
         let (string, hash) = match self.kind {
             Kind::String => (Some(&*self.value), &[][..]),
             Kind::Hash => (None, &*self.value),
+            Kind::Set => (None, &[][..]),
         };
         string.into_iter().chain(Fields::new(hash).iter().map(|(_, value)| value))
     }

@@ -463,3 +463,33 @@ proptest! {
         prop_assert_eq!(read("a.csv --as-written", writer.into_inner().unwrap()), Ok(expected));
     }
 }
+
+#[test]
+fn a_list_of_members_is_a_set_or_is_refused_with_the_cause() {
+    let set = |members: &[&[u8]]| {
+        let value = FieldsBuf::names(members).into_bytes();
+        Ok(vec![Row { kind: Kind::Set, ..row("k", value, Expiry::Never) }])
+    };
+    let json = |flags: &str, rest: &str| {
+        read(&format!("a.jsonl{flags}"), format!(r#"{{"key": "k", {rest}}}"#))
+    };
+    assert_eq!(
+        json("", r#""members": ["b", 12345678901234567890, "b"]"#),
+        set(&[b"b", b"12345678901234567890"])
+    );
+    assert_eq!(json("", r#""members_base64": ["/w=="], "value": null"#), set(&[b"\xff"]));
+    assert_eq!(json(" --merge --skip-missing", r#""members": ["a", null]"#), set(&[b"a"]));
+    assert_eq!(json("", r#""members": null, "value": 1"#), Ok(vec![row("k", "1", Expiry::Never)]));
+    assert_eq!(read("a.csv --members-column In", "key,in\nk,\"[1, 2]\"\n"), set(&[b"1", b"2"]));
+    for (rest, cause) in [
+        (r#""members": []"#, "at least one member"),
+        (r#""members": "a,b""#, "a set is a list"),
+        (r#""members": [["a"]]"#, "a string or a number"),
+        (r#""members": ["a", null]"#, "null or missing"),
+        (r#""members": [1.2345e+17]"#, "has rounded"),
+        (r#""members": ["a"], "value": 1"#, "only one of them"),
+        (r#""members": ["a"], "delete": true"#, "has a value too"),
+    ] {
+        assert!(json("", rest).unwrap_err().contains(cause), "{rest}: {:?}", json("", rest));
+    }
+}

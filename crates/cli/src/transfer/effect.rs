@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use hotshard_client::{Condition, Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, UnixMillis, Write};
+use hotshard_client::{
+    Condition, Expiry, ExpiryGuard, Fields, FieldsBuf, Kind, Members, UnixMillis, Write,
+};
 use hotshard_format::ids::MapVersion;
 use hotshard_format::record::Content;
 
@@ -20,21 +22,18 @@ pub fn write(row: &Row, if_absent: bool, old_since: Option<MapVersion>) -> Write
         None if if_absent => Condition::Absent,
         None => Condition::Always,
     };
-    let put = |return_old| Write::Put {
-        value: value.to_vec(),
-        condition: condition.clone(),
-        expiry,
-        return_old,
-    };
     match kind {
-        // Asking for the old value makes a put fail on a hash.
-        Kind::String if row.merges && !if_absent => {
-            Write::Atomic(vec![Write::AllOrNone, put(true)])
+        _ if if_absent || !row.merges && !row.deletes() => {
+            Write::put_any(kind, value, condition, expiry)
         }
-        Kind::String => put(false),
-        Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
-        Kind::Hash if row.merges && !if_absent => merge(row, old_since),
-        Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
+        _ if row.deletes() => Write::Delete { return_old: false },
+        // Asking for the old value makes a put fail on another kind.
+        Kind::String => {
+            let put = Write::Put { value: value.to_vec(), condition, expiry, return_old: true };
+            Write::Atomic(vec![Write::AllOrNone, put])
+        }
+        Kind::Hash => merge(row, old_since),
+        Kind::Set => as_one(vec![Write::AddMembers(Members::new(value).into())], expiry, old_since),
     }
 }
 
@@ -45,14 +44,21 @@ fn merge(row: &Row, old_since: Option<MapVersion>) -> Write {
         .map(|is_timed| given.entries().filter(|it| states_expiry(it) == is_timed).collect());
     let put =
         Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
-    if timed.fields().is_empty() && expiry == Expiry::Keep && old_since.is_none() {
-        return put;
-    }
-    let mut steps = vec![Write::AllOrNone, put, Write::SetFields { fields: timed, replace: true }];
+    let set =
+        (!timed.fields().is_empty()).then_some(Write::SetFields { fields: timed, replace: true });
+    as_one([put].into_iter().chain(set).collect(), expiry, old_since)
+}
+
+/// One write that does all the `steps` and gives the key this expiry, or does nothing.
+fn as_one(mut steps: Vec<Write>, expiry: Expiry, old_since: Option<MapVersion>) -> Write {
     if expiry != Expiry::Keep {
         steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
     }
     steps.extend(old_since.map(Write::Unguarded));
+    if steps.len() == 1 {
+        return steps.remove(0);
+    }
+    steps.insert(0, Write::AllOrNone);
     Write::Atomic(steps)
 }
 
@@ -89,7 +95,7 @@ pub fn shows(row: &Row, live: Option<Content<'_>>, during: RangeInclusive<UnixMi
     };
     has_expiry
         && live.kind == row.kind
-        && if row.kind == Kind::Hash { has_fields() } else { live.value == &*row.value }
+        && if row.kind.has_parts() { has_fields() } else { live.value == &*row.value }
 }
 
 #[cfg(test)]
@@ -108,7 +114,9 @@ mod tests {
     #[test]
     fn every_write_of_an_old_row_says_that_it_is_one() {
         let hash = FieldsBuf::from_iter([("a", "9")]).into_bytes();
-        for (kind, value) in [(Kind::String, &b"9"[..]), (Kind::Hash, &hash)] {
+        for (kind, value) in
+            [(Kind::String, &b"9"[..]), (Kind::Hash, &hash), (Kind::Set, b"\x01a\0")]
+        {
             for (merges, if_absent) in [(false, false), (true, false), (false, true)] {
                 let row = Row { merges, ..row(kind, value, Expiry::Keep) };
                 for since in [None, Some(MapVersion(7))] {

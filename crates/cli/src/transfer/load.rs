@@ -133,11 +133,15 @@ fn describe(row: &Row) -> String {
     let value = match row.kind {
         _ if row.deletes() => return format!("{} is deleted\n", quoted(&row.key)),
         Kind::String => quoted(&row.value),
-        Kind::Hash => {
-            let field = |(name, value)| format!("{}: {}", quoted(name), quoted(value));
+        kind => {
+            let field = |(name, value)| match kind {
+                Kind::Set => quoted(name),
+                _ => format!("{}: {}", quoted(name), quoted(value)),
+            };
             let fields = Fields::new(&row.value);
             let shown = Vec::from_iter(fields.iter().take(PREVIEW_FIELDS).map(field)).join(", ");
-            format!("hash {{{shown}{}}}", if fields.len() > PREVIEW_FIELDS { ", ..." } else { "" })
+            let more = if fields.len() > PREVIEW_FIELDS { ", ..." } else { "" };
+            format!("{} {{{shown}{more}}}", kind.name())
         }
     };
     format!("{} = {value}{expiry}\n", quoted(&row.key))

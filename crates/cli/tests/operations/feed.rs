@@ -36,7 +36,7 @@ impl Held {
         let text = |bytes: &[u8]| String::from_utf8(bytes.into()).unwrap();
         let fields = match live.kind {
             Kind::String => [(String::new(), (text(live.value), None))].into(),
-            Kind::Hash => Fields::new(live.value)
+            Kind::Hash | Kind::Set => Fields::new(live.value)
                 .entries()
                 .map(|it| (text(it.name), (text(it.value), it.expires.map(|at| at.0))))
                 .collect(),

@@ -98,6 +98,11 @@ fn each_kind_of_change_is_in_the_feed_and_nothing_else_is() {
             "HPEXPIREAT budget:é 4000000000000 FIELDS 1 a",
             json!({"op": "httl", "fields": {"a": ""}, "fields_expire_at_ms": far}),
         ),
+        ("DEL budget:é", json!({"op": "delete"})),
+        ("SADD budget:é b a", json!({"op": "sadd", "members": ["a", "b"]})),
+        ("SADD budget:é a", json!(null)),
+        ("SADD budget:é a c", json!({"op": "sadd", "members": ["c"]})),
+        ("SREM budget:é a d", json!({"op": "srem", "members": ["a"]})),
     ];
     steps.iter().for_each(|(line, _)| ask::<()>(redis, line));
     let mut expected =

@@ -23,6 +23,7 @@ mod regions;
 mod rolling;
 mod room;
 mod scanning;
+mod sets;
 mod settings;
 mod stopping;
 mod support;

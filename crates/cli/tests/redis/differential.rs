@@ -82,7 +82,9 @@ fn agree(commands: &[Words], ours: &[u8], theirs: &[u8], in_order: bool) -> bool
     let slack = match command[0].to_ascii_lowercase().as_slice() {
         b"ttl" | b"expiretime" | b"httl" | b"hexpiretime" => TTL_SLACK_SECONDS,
         b"pttl" | b"pexpiretime" | b"hpttl" | b"hpexpiretime" => 1000 * TTL_SLACK_SECONDS,
-        name @ (b"hgetall" | b"hscan" | b"hkeys" | b"hvals") if !in_order => {
+        name @ (b"hgetall" | b"hscan" | b"hkeys" | b"hvals" | b"smembers" | b"sscan")
+            if !in_order =>
+        {
             let has_pairs =
                 name == b"hgetall" || name == b"hscan" && !command.contains(&b"NOVALUES".into());
             let [ours, theirs] = [ours, theirs].map(|it| sorted(it, 1 + usize::from(has_pairs)));
@@ -116,6 +118,12 @@ fn random_commands_on_fields_that_expire_get_valkeys_replies() {
         &[random::FORMS, &random::FIELD_EXPIRY_FORMS.repeat(6), &["DEL key"; 6]].concat(),
         false,
     );
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn random_commands_on_sets_get_valkeys_replies() {
+    compare(&[random::FORMS, &random::SET_FORMS.repeat(8), &["DEL key"; 6]].concat(), false);
 }
 
 fn compare(forms: &[&str], in_order: bool) {

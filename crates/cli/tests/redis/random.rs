@@ -79,6 +79,19 @@ pub const FIELD_EXPIRY_FORMS: &[&str] = &[
     "HPEXPIRETIME key fields",
 ];
 
+/// Valkey gives the members of a set of numbers in an order of its own.
+pub const SET_FORMS: &[&str] = &[
+    "SADD key field field*",
+    "SADD key number",
+    "SREM key field field*",
+    "SREM key number",
+    "SISMEMBER key field",
+    "SMISMEMBER key field field*",
+    "SMEMBERS key",
+    "SCARD key",
+    "SSCAN key number scan-option*",
+];
+
 const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
 const VALUES: [&[u8]; 5] = [b"", b"x", b"y", b"1", b"line\r\nbreak"];
 const FIELDS: [&[u8]; 4] = [b"f", b"7", b"", b"\xfe\r\n"];

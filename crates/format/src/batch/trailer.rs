@@ -21,7 +21,7 @@ const NEW_VERSION: u8 = 1;
 const EXPIRING: u8 = 2;
 const HIDDEN: u8 = 4;
 
-/// A reply that is no error and has no old value.
+/// A reply that is no error, has no old value and did not find a set.
 const REPLY: u8 = 0x40;
 const NEW_ORIGIN: u8 = 1;
 const APPLIED: u8 = 2;
@@ -90,7 +90,8 @@ impl Packer {
                 self.passed += length;
             }
             Entry::Reply { origin, request, ref result }
-                if let Ok(Outcome { applied, existed, kind, number, old: None }) = **result =>
+                if let Ok(Outcome { applied, existed, kind, number, old: None }) = **result
+                    && kind != Kind::Set =>
             {
                 let is_new = origin != self.origin;
                 let outcome = flag(APPLIED, applied)

@@ -8,6 +8,7 @@ mod hashes;
 mod probes;
 mod reads;
 mod session;
+mod sets;
 mod table;
 mod times;
 mod transaction;

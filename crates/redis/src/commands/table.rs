@@ -2,9 +2,9 @@
 
 use super::{
     Context, Handled, Time, about, clients, cluster, field_expiry, hashes, probes, reads, session,
-    transaction, users, writes,
+    sets, transaction, users, writes,
 };
-use crate::replies::{HashView, Shape, View};
+use crate::replies::{HashView, SetView, Shape, View};
 use crate::resp::Words;
 
 type Handler = fn(&mut Context<'_>, Words<'_>) -> Handled;
@@ -62,6 +62,10 @@ pub static COMMANDS: &[Command] = {
         row("hs.spend", 4, Write, ONE, writes::spend),
         row("hs.incrby", -4, Write, ONE, writes::increment_once),
         row("hs.hspend", -5, Write, ONE, hashes::spend),
+        row("sismember", 3, Read, ONE, |c, w| sets::read(c, w, SetView::Has(w[2].into()))),
+        row("smismember", -3, Read, ONE, sets::has_each),
+        row("smembers", 2, Read, ONE, |c, w| sets::read(c, w, SetView::All)),
+        row("cl.throttle", -5, Write, ONE, writes::throttle),
         row("incr", 2, Write, ONE, |c, w| writes::increment(c, w, 1)),
         row("decr", 2, Write, ONE, |c, w| writes::increment(c, w, -1)),
         row("decrby", 3, Write, ONE, writes::decrement_by),
@@ -90,6 +94,10 @@ pub static COMMANDS: &[Command] = {
         row("hpttl", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::MILLIS)),
         row("hexpiretime", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::AT_SECONDS)),
         row("hpexpiretime", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::AT_MILLIS)),
+        row("sadd", -3, Write, ONE, sets::add),
+        row("srem", -3, Write, ONE, sets::remove),
+        row("scard", 2, Read, ONE, |c, w| sets::read(c, w, SetView::Count)),
+        row("sscan", -3, Read, ONE, reads::scan_members),
         row("getset", 3, Write, ONE, writes::swap),
         row("setnx", 3, Write, ONE, writes::set_if_absent),
         row("setex", 4, Write, ONE, |c, w| writes::set_expiring(c, w, Time::SECONDS)),

@@ -1,6 +1,8 @@
 //! The commands that write.
 
-use hotshard_client::{Condition, Expiry, ExpiryGuard, Write, WriteId};
+use std::time::Duration;
+
+use hotshard_client::{Condition, Error, Expiry, ExpiryGuard, Rate, Write, WriteId};
 
 use super::times::{Time, guard, invalid_time};
 use super::{Context, Handled, SYNTAX, integer, is, lowercase, wrong_arity};
@@ -149,6 +151,21 @@ pub fn increment_once(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         }
         None => context.write(words, Write::IncrementOnce { by, id, expiry }, Shape::Number),
     }
+}
+
+/// `CL.THROTTLE key burst count period [quantity]`
+pub fn throttle(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    if words.len() > 6 {
+        return Err(wrong_arity("cl.throttle"));
+    }
+    let mut numbers = [1; 4];
+    for (number, word) in numbers.iter_mut().zip(words.from(2).iter()) {
+        *number = u64::try_from(integer(word)?).or(Err(Error::NotAnInteger))?;
+    }
+    let [burst, count, seconds, quantity] = numbers;
+    let rate = Rate::new(burst, count, Duration::from_secs(seconds))
+        .map_err(|why| format!("ERR {why}"))?;
+    context.write(words, Write::Throttle { rate, quantity }, Shape::Throttled(rate, quantity))
 }
 
 /// `DELIFEQ key value`

@@ -52,9 +52,13 @@ impl Names {
         self.encoded.fields().as_bytes().len()
     }
 
-    fn find<'a>(&self, fields: Fields<'a>) -> impl Iterator<Item = Option<Field<'a>>> {
+    pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         let mut names = self.encoded.fields().iter().map(|(name, _)| name);
-        fields.find_many((0..self.count).map(move |_| names.next().unwrap_or_default()))
+        (0..self.count).map(move |_| names.next().unwrap_or_default())
+    }
+
+    fn find<'a>(&self, fields: Fields<'a>) -> impl Iterator<Item = Option<Field<'a>>> {
+        fields.find_many(self.iter())
     }
 
     /// A field that `was_deleted` is there only the first time that it is named.
@@ -154,7 +158,12 @@ impl HashView {
     }
 }
 
-fn page(fields: Fields<'_>, pattern: Option<&[u8]>, with_values: bool, out: &mut Encoder<'_>) {
+pub(super) fn page(
+    fields: Fields<'_>,
+    pattern: Option<&[u8]>,
+    with_values: bool,
+    out: &mut Encoder<'_>,
+) {
     let glob = pattern.and_then(|pattern| Glob::new(pattern, MAX_VALUE));
     let matches = |(name, _): &(&[u8], _)| glob.as_ref().is_none_or(|glob| glob.matches(name));
     let found = Vec::from_iter(fields.iter().filter(matches));

@@ -5,6 +5,7 @@
 
 mod hashes;
 mod output;
+mod sets;
 mod shape;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use hotshard_client::{Content, Done, Error, Kind, Outcome, UnixMillis};
 use self::hashes::MAX_FIELDS_REPLY;
 pub use self::hashes::{HashView, Names};
 use self::output::Output;
+pub use self::sets::SetView;
 use self::shape::found_by;
 pub use self::shape::{Shape, View, with_keys};
 use crate::limits::MAX_REPLY;

@@ -1,12 +1,14 @@
 //! What each kind of reply makes of one result.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hotshard_client::{
-    Content, Error, Fields, Glob, Kind, MAX_KEY, Outcome, Outline, Page, Retimed, UnixMillis, Write,
+    Content, Decision, Error, Fields, Glob, Kind, MAX_KEY, Members, Outcome, Outline, Page, Rate,
+    Retimed, UnixMillis, Write,
 };
 
-use super::{Failure, HashView, Names, Reply, error_code};
+use super::{Failure, HashView, Names, Reply, SetView, error_code};
 use crate::acl::{Need, User};
 use crate::commands::Time;
 use crate::resp::Encoder;
@@ -34,6 +36,8 @@ pub enum Shape {
     Spent,
     /// The same, with what is left of each field.
     SpentFields,
+    /// The decision of a rate limit on this quantity.
+    Throttled(Rate, u64),
     /// What became of each field's expiry, with this number for one that was kept.
     Retimed {
         kept: i64,
@@ -57,7 +61,7 @@ pub enum View {
     Value,
     /// Strings, with null for any other key.
     Values,
-    /// Strings and hashes, with a list of one error code for each key that has no answer.
+    /// Values of every kind, with a list of one error code for each key that has no answer.
     Answers,
     /// How many of the keys exist.
     Existing,
@@ -68,6 +72,7 @@ pub enum View {
     Bytes(usize),
     Expiry(Time),
     Hash(HashView),
+    Set(SetView),
 }
 
 impl Shape {
@@ -77,6 +82,7 @@ impl Shape {
         match self {
             Self::Ready(bytes) | Self::Keys(Some(bytes), ..) => bytes.len(),
             Self::Read(View::Hash(view)) => view.bytes(),
+            Self::Read(View::Set(view)) => view.bytes(),
             Self::Fields(names) => names.bytes(),
             Self::Transaction(_, bytes) => *bytes,
             _ => 0,
@@ -102,6 +108,9 @@ impl Shape {
                 out.array(1 + outcome.numbers().count());
                 out.integer(u8::from(outcome.applied));
                 outcome.numbers().for_each(|left| out.integer(left));
+            }
+            Self::Throttled(rate, quantity) => {
+                show_decision(*rate, rate.decision(*quantity, outcome), out)
             }
             Self::Retimed { kept } => {
                 out.array(outcome.numbers().count());
@@ -156,6 +165,7 @@ impl View {
             Self::Existing | Self::Type | Self::Expiry(_) => Write::Describe,
             Self::Length => Write::Outline(Outline::StringLength),
             Self::Hash(view) => view.step(),
+            Self::Set(view) => view.step(),
             _ => Write::Inspect,
         }
     }
@@ -163,7 +173,7 @@ impl View {
     /// Whether it needs a value's bytes.
     #[inline]
     pub fn shows_value(&self) -> bool {
-        matches!(self, Self::Value | Self::Values | Self::Answers | Self::Hash(_))
+        matches!(self, Self::Value | Self::Values | Self::Answers | Self::Hash(_) | Self::Set(_))
     }
 
     /// Whether that step's number is the reply.
@@ -171,6 +181,7 @@ impl View {
         matches!(
             self,
             Self::Length
+                | Self::Set(SetView::Count)
                 | Self::Hash(HashView::Count | HashView::HasField(_) | HashView::FieldLength(_))
         )
     }
@@ -194,20 +205,25 @@ impl View {
             _ => found?,
         };
         let string = match content {
-            Some(Content { kind: Kind::Hash, .. }) => Err(Error::WrongType),
+            Some(Content { kind: Kind::Hash | Kind::Set, .. }) => Err(Error::WrongType),
             _ => Ok(content.map(|content| content.value)),
         };
         let fields = || content.map_or(Ok(Fields::default()), |content| content.fields());
         match self {
             Self::Value => out.bulk_or_null(string?),
+            // As a plain list, a set could pass for an error code or for a hash.
+            Self::Answers if let Some(Ok(members)) = content.map(|it| it.members()) => {
+                out.array(1);
+                SetView::All.part(members, out);
+            }
             Self::Answers if string.is_err() => HashView::All.part(fields()?, wall, out)?,
             Self::Values | Self::Answers => out.bulk_or_null(string.unwrap_or(None)),
             Self::Existing => {}
             Self::Length => out.integer(string.map(|_| length)?),
-            Self::Type => out.status(content.map_or("none", |content| type_name(content.kind))),
+            Self::Type => out.status(content.map_or("none", |content| content.kind.name())),
             Self::Encoding => out.bulk_or_null(content.map(|content| match content.kind {
                 Kind::String => &b"raw"[..],
-                Kind::Hash => b"listpack",
+                Kind::Hash | Kind::Set => b"listpack",
             })),
             Self::Bytes(key) => match content {
                 Some(_) => out.integer(KEY_OVERHEAD + key + length),
@@ -215,6 +231,9 @@ impl View {
             },
             Self::Expiry(time) => show_expiry(content.map(|it| it.expires), *time, wall, out),
             Self::Hash(view) => view.part(fields()?, wall, out)?,
+            Self::Set(view) => {
+                view.part(content.map_or(Ok(Members::default()), |it| it.members())?, out)
+            }
         }
         Ok(content.is_some())
     }
@@ -243,11 +262,15 @@ pub fn with_keys(text: &str, keys: u64) -> String {
     }
 }
 
-fn type_name(kind: Kind) -> &'static str {
-    match kind {
-        Kind::String => "string",
-        Kind::Hash => "hash",
-    }
+/// Whether it was refused, the tokens in all and those left, and the seconds until a retry and until the bucket is full.
+fn show_decision(rate: Rate, decision: Decision, out: &mut Encoder<'_>) {
+    let seconds = |span: Duration| span.as_millis().div_ceil(1000) as i64;
+    out.array(5);
+    out.integer(u8::from(!decision.allowed));
+    out.integer(rate.tokens());
+    out.integer(decision.remaining);
+    out.integer(decision.retry_after.map_or(-1, seconds));
+    out.integer(seconds(decision.reset_after));
 }
 
 /// What one of the steps that [`View::step`] makes has found.

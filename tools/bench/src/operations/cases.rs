@@ -1,8 +1,10 @@
 //! Each operation, as the library and as the Redis port have it.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use hotshard_client::{
-    Answer, Condition, Expiry, ExpiryGuard, FieldsBuf, REQUEST_LIMIT, Store, Write, WriteId,
+    Answer, Condition, Expiry, ExpiryGuard, FieldsBuf, REQUEST_LIMIT, Rate, Store, Write, WriteId,
 };
 use redis::{Connection, Pipeline, cmd};
 
@@ -21,6 +23,8 @@ pub enum Holds {
     Counters,
     /// Hashes of about the values' size, whose fields are counters.
     Hashes,
+    /// Sets of about the values' size.
+    Sets,
     /// The operation takes no key.
     Nothing,
 }
@@ -95,17 +99,35 @@ fn expire_field(_: &[u8]) -> Write {
 /// The write that gives a key what it `holds`, with this value or with about its size.
 pub fn filling(holds: Holds, value: &[u8]) -> Write {
     let (condition, expiry) = (Condition::Always, Expiry::Never);
-    if holds != Holds::Hashes {
-        return put(value, condition, expiry, false);
-    }
     let names = (0..=value.len() / 18).map(|nth| nth.to_string()).chain(["last".into()]);
-    Write::PutHash { fields: names.map(|name| (name, COUNTER)).collect(), condition, expiry }
+    match holds {
+        Holds::Hashes => Write::PutHash {
+            fields: names.map(|name| (name, COUNTER)).collect(),
+            condition,
+            expiry,
+        },
+        Holds::Sets => Write::PutSet {
+            members: names.map(|name| format!("{name:0>16}")).collect(),
+            condition,
+            expiry,
+        },
+        _ => put(value, condition, expiry, false),
+    }
+}
+
+fn add_member(_: &[u8]) -> Write {
+    Write::AddMembers([rand::random::<[u8; 16]>()].into_iter().collect())
+}
+
+fn throttle(_: &[u8]) -> Write {
+    let rate = Rate::new(1_000_000, 1000, Duration::from_secs(1)).expect("it is a rate");
+    Write::Throttle { rate, quantity: 1 }
 }
 
 pub fn all() -> Vec<Case> {
     use Condition::{Always, Equals, Present};
     use Expiry::Never;
-    use Holds::{Counters, Hashes, HotValues, NewValues, Nothing, Values, ValuesOnce};
+    use Holds::{Counters, Hashes, HotValues, NewValues, Nothing, Sets, Values, ValuesOnce};
     use Redis::{All, Each};
     const HOUR: Expiry = Expiry::AfterMillis(3_600_000);
     let read = |name, holds, library, redis| Case { name, holds, library, redis };
@@ -174,9 +196,27 @@ pub fn all() -> Vec<Case> {
         write("HEXPIRE", Hashes, expire_field, &["HEXPIRE", "K", "3600", "FIELDS", "1", "last"]),
         port("HGETEX", &["HGETEX", "K", "EX", "3600", "FIELDS", "1", "last"]),
         port("HTTL", &["HTTL", "K", "FIELDS", "1", "last"]),
+        read("SISMEMBER", Sets, Library::None, Each(&["SISMEMBER", "K", "000000000000last"])),
+        read(
+            "SMISMEMBER",
+            Sets,
+            Library::None,
+            Each(&["SMISMEMBER", "K", "000000000000last", "none"]),
+        ),
+        read("SMEMBERS", Sets, Library::None, Each(&["SMEMBERS", "K"])),
+        read("SCARD", Sets, Library::None, Each(&["SCARD", "K"])),
+        read(
+            "SSCAN",
+            Sets,
+            Library::None,
+            Each(&["SSCAN", "K", "0", "COUNT", "1000000", "MATCH", "*1"]),
+        ),
+        write("SADD", Sets, add_member, &["SADD", "K", "I"]),
         write("cap", Counters, cap, &["HS.INCRBY", "K", "1", "I", "MAX", "9000000000"]),
         write("increment", Counters, |_| Write::Increment(1), &["INCR", "K"]),
         write("spend", Counters, spend, &["HS.SPEND", "K", "1", "I"]),
+        // It leaves a time in the key, so it comes last of those on counters.
+        write("CL.THROTTLE", Counters, throttle, &["CL.THROTTLE", "K", "1000000", "1000", "1"]),
         read("scan 100", Nothing, Library::Scan, All(&["SCAN", "0", "COUNT", "100"], &[])),
         read("count", Nothing, Library::Count, All(&["DBSIZE"], &[])),
     ]
@@ -228,7 +268,7 @@ impl Library {
 impl Redis {
     pub fn is_in_valkey(self) -> bool {
         let (Self::Each(words) | Self::All(words, _)) = self;
-        !words[0].starts_with("HS.")
+        !words[0].contains('.')
     }
 
     /// The bytes to send, made beforehand so that they are not timed.

@@ -109,6 +109,7 @@ pub fn run(args: &Args) -> Result<()> {
         let kinds = [Holds::Values, Holds::NewValues, Holds::HotValues, Holds::ValuesOnce];
         timer.group(&vec![b'v'; size as usize], &kinds)?;
         timer.group(&vec![b'v'; size as usize], &[Holds::Hashes])?;
+        timer.group(&vec![b'v'; size as usize], &[Holds::Sets])?;
     }
     let hardware = machine::describe()?;
     if args.json {
@@ -137,6 +138,7 @@ impl Timer<'_> {
         write: &Write,
     ) -> Result<()> {
         let (name, words): (_, Vec<&[u8]>) = match write {
+            Write::PutSet { members, .. } => ("SADD", members.members().iter().collect()),
             Write::PutHash { fields, .. } => {
                 ("HSET", fields.fields().iter().flat_map(<[_; 2]>::from).collect())
             }
@@ -171,7 +173,11 @@ impl Timer<'_> {
         let batches = &self.args.batches;
         let count = (KEY_SET_BYTES / value.len().max(1) as u64).min(KEY_SET);
         let count = batches.iter().copied().fold(count, u64::max);
-        let family = if kinds == [Holds::Hashes] { "hash:" } else { "" };
+        let family = match kinds {
+            [Holds::Hashes] => "hash:",
+            [Holds::Sets] => "set:",
+            _ => "",
+        };
         let keys: Vec<String> =
             (0..count).map(|key| format!("{family}{}:{key}", value.len())).collect();
         let filling = cases::filling(kinds[0], value);

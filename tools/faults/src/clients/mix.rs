@@ -61,6 +61,8 @@ pub enum Kind {
     Tangles,
     /// Sets fields and their expiry under every condition. Only a scenario that names it has it.
     Guards,
+    /// Changes and reads sets, and takes from rate limits. Only a scenario that names it has it.
+    Audiences,
 }
 
 impl Kind {
@@ -161,6 +163,7 @@ impl Mix {
             Kind::Profiles => (self.key("profile", draw % PROFILES), self.profile_step()),
             Kind::Campaigns => self.campaign(draw % COUNTERS),
             Kind::Guards => (self.key("profile", 2 * PROFILES + draw % PROFILES), self.guarded()),
+            Kind::Audiences => self.audience(draw % PROFILES),
             Kind::Pipelines => (self.key("counter", 0), Action::Increment(1)),
             Kind::Tangles => self.tangle(draw % TANGLES),
             Kind::Cold => self.cold(draw % COLD_KEYS),
@@ -217,6 +220,25 @@ impl Mix {
         (self.key("profile", PROFILES + number), action)
     }
 
+    fn audience(&mut self, number: u64) -> Request {
+        let members = Vec::from_iter(
+            (0..self.rng.u8(1..3)).map(|_| format!("segment{}", self.rng.u8(..6)).into()),
+        );
+        let action = match self.rng.u8(..16) {
+            // Each second has new buckets. Half of them gain nothing in a run, so their tokens are counted exactly.
+            ..6 => {
+                let cost = [1, 3600][number as usize % 2] * SHIFT;
+                let key = self.key("pace", self.site.now() / SHIFT * COUNTERS + number % COUNTERS);
+                return (key, Action::Throttle { cost, most: 20 * cost });
+            }
+            6..9 => Action::AddMembers(members),
+            9..12 => Action::RemoveMembers(members),
+            12 => Action::Atomic(vec![Action::GetMembers, Action::AddMembers(members)]),
+            _ => Action::GetMembers,
+        };
+        (self.key("audience", number), action)
+    }
+
     fn guarded(&mut self) -> Action {
         const GUARDS: [Guard; 4] =
             [Guard::HasNone, Guard::HasOne, Guard::NewIsLater, Guard::NewIsSooner];
@@ -261,7 +283,11 @@ impl Mix {
 
     /// The read that shows all that a key holds.
     pub fn read_of(key: &str) -> Action {
-        if key.contains(":profile:") { Action::GetFields } else { Action::Get }
+        match key {
+            _ if key.contains(":profile:") => Action::GetFields,
+            _ if key.contains(":audience:") => Action::GetMembers,
+            _ => Action::Get,
+        }
     }
 
     fn cold(&mut self, number: u64) -> Request {

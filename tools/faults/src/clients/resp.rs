@@ -3,6 +3,8 @@
 use hotshard_history::{Action, Condition, Expiry, Guard, Reply};
 use redis::{Cmd, Value, cmd};
 
+const SECOND: u64 = 1_000_000_000;
+
 /// How a request ended, beyond what linearizability cares about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -59,6 +61,10 @@ fn name(action: &Action) -> &'static str {
         Action::Once { .. } => "HS.INCRBY",
         Action::PutFields(..) | Action::PutFieldsIf { .. } => "HSETEX",
         Action::ExpireFields { return_old: false, .. } | Action::ExpireFieldIf { .. } => "HPEXPIRE",
+        Action::GetMembers => "SMEMBERS",
+        Action::AddMembers(_) => "SADD",
+        Action::RemoveMembers(_) => "SREM",
+        Action::Throttle { .. } => "CL.THROTTLE",
         Action::GetFields => "HGETALL",
         Action::SetFields { replace: true, .. } => "HSET",
         Action::SetFields { replace: false, .. } => "HSETNX",
@@ -83,7 +89,14 @@ pub fn command(key: &str, action: &Action) -> Cmd {
 
 fn add_arguments<'a>(command: &'a mut Cmd, action: &Action) -> &'a mut Cmd {
     match action {
-        Action::Get | Action::GetFields | Action::Delete { .. } | Action::Atomic(_) => command,
+        Action::AddMembers(members) | Action::RemoveMembers(members) => command.arg(members),
+        // One token, which takes whole seconds to come back.
+        Action::Throttle { cost, most } => command.arg((most / cost - 1, 1, cost / SECOND)),
+        Action::Get
+        | Action::GetFields
+        | Action::GetMembers
+        | Action::Delete { .. }
+        | Action::Atomic(_) => command,
         Action::Put { value, condition, expiry, return_old } => {
             command.arg(expand(value));
             match condition {
@@ -182,6 +195,20 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
         (Action::Atomic(steps), Value::Array(values)) if steps.len() == values.len() => {
             return list_reply(steps, values);
         }
+        (Action::GetMembers, Value::Array(_)) => {
+            Reply::Members(redis::from_redis_value_ref(value).ok()?)
+        }
+        (Action::Throttle { .. }, Value::Array(numbers)) => match numbers[..] {
+            // The seconds are rounded up from whole milliseconds.
+            [Value::Int(refused @ 0..2), _, _, _, Value::Int(seconds @ 0..)] => {
+                let most = seconds as u64 * SECOND + 1_000_000;
+                Reply::Throttled {
+                    allowed: refused == 0,
+                    full_in: [most.saturating_sub(SECOND), most],
+                }
+            }
+            _ => return None,
+        },
         (Action::GetFields, Value::Array(values)) => {
             let field = |pair: &[Value]| match pair {
                 [Value::BulkString(name), Value::BulkString(value)] => {
@@ -210,6 +237,8 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
             Action::Increment(_)
             | Action::SetFields { .. }
             | Action::DeleteField(_)
+            | Action::AddMembers(_)
+            | Action::RemoveMembers(_)
             | Action::IncrementField(..),
             Value::Int(number),
         ) => Reply::Number(*number),

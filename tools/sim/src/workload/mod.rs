@@ -1,5 +1,6 @@
 //! The clients: which keys they use, and what they ask and when.
 
+mod audiences;
 mod campaigns;
 mod large_hashes;
 mod writes;
@@ -66,6 +67,9 @@ enum Use {
     /// Mostly a hash, which atomic lists change too.
     Profile,
     LargeHash,
+    /// Mostly a set.
+    Audience,
+    Bucket,
 }
 
 struct Key {
@@ -232,6 +236,7 @@ impl World {
             self.workload.places.insert(name.clone(), place);
             let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
                 _ if place < load.budgets || load.caps => Use::Counter,
+                _ if load.audiences && place % 4 < 3 => [Use::Audience, Use::Bucket][place % 2],
                 _ if load.large_hash_bytes > 0 && place < LARGE_HASHES && place % 4 < 3 => {
                     Use::LargeHash
                 }

@@ -5,7 +5,7 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Condition, Expiry, ExpiryGuard, Write, WriteId};
 use hotshard_node::Job;
 
-use super::{Use, Workload};
+use super::{Use, Workload, audiences};
 use crate::dice::{Dice, MILLI, Nanos};
 use crate::host::FIRST_WALL;
 
@@ -19,7 +19,7 @@ impl Workload {
         let most = match self.keys[place].holds {
             Use::Counter if place < self.load.budgets => return b"1000000000".to_vec(),
             Use::Counter => return (self.written * 1000).to_string().into_bytes(),
-            Use::Profile | Use::LargeHash => PROFILE_BYTES,
+            Use::Profile | Use::LargeHash | Use::Audience | Use::Bucket => PROFILE_BYTES,
             Use::Text => self.load.most_value_bytes,
         };
         let length = if self.load.overfull { most } else { dice.spread(4, most) };
@@ -45,6 +45,10 @@ impl Workload {
             let fill = self.fill_hash(dice);
             return self.write(place, fill);
         }
+        if let Use::Audience | Use::Bucket = self.keys[place].holds {
+            let write = self.random_write(place, now, dice);
+            return self.write(place, write);
+        }
         if !self.load.caps {
             return self.plain_put(place, dice);
         }
@@ -58,8 +62,11 @@ impl Workload {
         if place < self.load.budgets {
             return Write::SpendOnce { amount: 1, id: self.next_id(place) };
         }
-        if self.keys[place].holds == Use::LargeHash {
-            return self.large_hash_write(place, now, dice);
+        match self.keys[place].holds {
+            Use::LargeHash => return self.large_hash_write(place, now, dice),
+            Use::Audience => return self.audience_write(place, now, dice),
+            Use::Bucket => return audiences::throttle(place, dice),
+            _ => {}
         }
         let (key, expiry) = (&self.keys[place], self.expiry(place, now, dice));
         let return_old = dice.percent(40);

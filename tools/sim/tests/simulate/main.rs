@@ -1,5 +1,6 @@
 //! The simulator's fixed seeds, a script for each bug that it has found, and proof that it can fail.
 
+mod audiences;
 mod campaigns;
 mod cleaning;
 mod clocks;

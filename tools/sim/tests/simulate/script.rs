@@ -56,6 +56,7 @@ pub fn plan(seed: u64) -> Plan {
         delete_percent: 0,
         reuses_ids: false,
         campaigns: false,
+        audiences: false,
         large_hash_bytes: 0,
         expiring_percent: 0,
         expire_at: None,

@@ -22,7 +22,7 @@ use super::{
 #[command(next_help_heading = "CSV")]
 pub struct CsvOptions {
     /// There is no header, and each row is a key and a value
-    #[arg(long, conflicts_with_all = ["key_column", "value_column", "field_columns"])]
+    #[arg(long, conflicts_with_all = ["key_column", "value_column", "field_columns", "members_column"])]
     no_header: bool,
     /// What separates the fields: one character, or "tab" [default: the header's , ; | or tab]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]

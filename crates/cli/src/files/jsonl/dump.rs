@@ -11,6 +11,7 @@ use std::iter;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hotshard_control::Era;
 use hotshard_format::fields::Fields;
+use hotshard_format::members::Members;
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 use serde::ser::{Serialize, SerializeMap, Serializer};
@@ -18,6 +19,7 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use crate::files::expiry::{EXPIRES, FIELD_EXPIRES};
 use crate::files::label::{Label, Sign};
 use crate::files::members::{BASE64, FIELDS};
+use crate::files::sets::MEMBERS;
 
 const KEY: [&str; 2] = ["key", "key_base64"];
 
@@ -95,6 +97,7 @@ fn begin_line(output: &mut impl Write, record: Record) -> io::Result<()> {
     match record.kind {
         Kind::String => write_bytes(&mut line, ["value", BASE64], record.value)?,
         Kind::Hash => write_fields(&mut line, Fields::new(record.value))?,
+        Kind::Set => write_members(&mut line, Members::new(record.value))?,
     }
     if let Some(at) = record.expires {
         line.serialize_entry(EXPIRES, &at.0)?;
@@ -134,6 +137,17 @@ fn write_fields<M: SerializeMap>(line: &mut M, fields: Fields) -> Result<(), M::
     match times.clone().next() {
         Some(_) => line.serialize_entry(FIELD_EXPIRES, &Object(times)),
         None => Ok(()),
+    }
+}
+
+fn write_members<M: SerializeMap>(line: &mut M, members: Members) -> Result<(), M::Error> {
+    let [plain, encoded] = MEMBERS;
+    match members.iter().map(str::from_utf8).collect::<Result<Vec<_>, _>>() {
+        Ok(texts) => line.serialize_entry(plain, &texts),
+        Err(_) => line.serialize_entry(
+            encoded,
+            &Vec::from_iter(members.iter().map(|it| BASE64_STANDARD.encode(it))),
+        ),
     }
 }
 

@@ -36,6 +36,9 @@ struct Line<'a> {
     fields_base64: Option<Fields<'a>>,
     #[serde(borrow, default, deserialize_with = "even_if_null")]
     field_expires_at_ms: Option<Option<Fields<'a>>>,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
+    members: Option<&'a RawValue>,
+    members_base64: Option<&'a RawValue>,
     delete: Option<&'a RawValue>,
     dump: Option<&'a str>,
     #[serde(borrow, default, deserialize_with = "even_if_null")]
@@ -181,7 +184,13 @@ impl<'a> Line<'a> {
             fields.into_iter().map(member).collect()
         };
         let form: Form = if in_base64 { Cell::Base64 } else { Cell::Text };
+        let set = match (cell(self.members, Cell::Text)?, self.members_base64) {
+            (list, None) => self.members.map(|_| list),
+            (Cell::Null, list) => Some(cell(list, Cell::Base64)?),
+            _ => bail!("give members or members_base64, not both"),
+        };
         Ok(Members {
+            set,
             key,
             value: cell(self.value, Cell::Text)?,
             base64: cell(self.value_base64, Cell::Base64)?,
@@ -202,15 +211,16 @@ impl<'a> Line<'a> {
         let era = u64::from_str_radix(self.dump?.split(' ').next()?, 16).ok()?;
         let fields = self.fields.iter().flat_map(|fields| fields.0.values());
         let is_untouched = self.value.iter().chain(fields).all(|it| it.get().starts_with('"'))
+            && self.members.is_none_or(|it| it.get().starts_with("[\""))
             && self.ttl_seconds.is_none()
             && self.expires_at_ms.is_none_or(|at| at.get().parse::<u64>().is_ok());
         is_untouched.then_some(Era(era))
     }
 }
 
-type Form<'a> = fn(Bytes<'a>) -> Cell<'a>;
+pub(super) type Form<'a> = fn(Bytes<'a>) -> Cell<'a>;
 
-fn cell<'a>(json: Option<&'a RawValue>, form: Form<'a>) -> Result<Cell<'a>> {
+pub(super) fn cell<'a>(json: Option<&'a RawValue>, form: Form<'a>) -> Result<Cell<'a>> {
     json.filter(|it| it.get() != "null").map_or(Ok(Cell::Null), |it| bytes(it).map(form))
 }
 

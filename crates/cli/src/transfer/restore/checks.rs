@@ -249,7 +249,7 @@ impl Checks<'_> {
 }
 
 fn digest(kind: Kind, value: &[u8], expires: Option<UnixMillis>) -> u64 {
-    xxh3_64_with_seed(value, expires.map_or(0, |at| at.0) << 1 | u64::from(kind == Kind::Hash))
+    xxh3_64_with_seed(value, expires.map_or(0, |at| at.0) << 2 | kind as u64)
 }
 
 fn complaint(readiness: Readiness) -> String {

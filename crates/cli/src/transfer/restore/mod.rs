@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use hotshard_client::{Condition, Expiry, Fields, Kind, REMEMBER_IDS_FOR, Write};
+use hotshard_client::{Condition, Expiry, REMEMBER_IDS_FOR, Write};
 use hotshard_format::ids::MapVersion;
 use hotshard_ledger::{Ids, Last, Overall, Present, Saved, Value};
 use hotshard_map::{Feed, Guard, RestoreStep, Run};
@@ -168,11 +168,7 @@ fn last_step(value: Option<Value>, replaces: bool) -> Write {
     let Some(Value { kind, bytes, expires }) = value else {
         return if replaces { Write::Delete { return_old: false } } else { Write::Describe };
     };
-    let (condition, expiry) = (Condition::Always, expires.map_or(Expiry::Never, Expiry::At));
-    match kind {
-        Kind::String => Write::Put { value: bytes, condition, expiry, return_old: false },
-        Kind::Hash => Write::PutHash { fields: Fields::new(&bytes).into(), condition, expiry },
-    }
+    Write::put_any(kind, &bytes, Condition::Always, expires.map_or(Expiry::Never, Expiry::At))
 }
 
 impl Summary {

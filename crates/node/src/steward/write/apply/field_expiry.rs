@@ -58,7 +58,9 @@ impl State<'_> {
             fields.push(Field { expires, ..field });
         }
         if terms.has_passed(expiry) {
-            return self.delete_fields(given).map(|_| !given.is_empty());
+            return self
+                .delete_fields(given, Op::DeleteFields, &mut Outcome::default())
+                .map(|_| !given.is_empty());
         }
         let added = table.set(fields.iter().copied(), true, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;

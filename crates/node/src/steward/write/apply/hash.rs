@@ -92,6 +92,11 @@ impl<'a> State<'a> {
                 out.old = Some(self.table()?.times(names.fields()));
                 0
             }
+            Outline::MemberCount => self.on_set(|it| Ok(it.table()?.count()))?,
+            Outline::Among(members) => {
+                out.old = Some(self.among(members.members())?);
+                0
+            }
             Outline::Matching { pattern, with_values } => {
                 let (glob, tried) = (Glob::new(pattern, usize::MAX), Cell::new(0));
                 let matches = |name: &[u8]| {
@@ -106,57 +111,73 @@ impl<'a> State<'a> {
         Ok(())
     }
 
-    pub(super) fn put_hash(&mut self, fields: FieldsBuf, expiry: Expiry, from: NotBehind) -> bool {
+    /// Stores a hash or a set.
+    pub(super) fn put_parts(
+        &mut self,
+        kind: Kind,
+        fields: FieldsBuf,
+        expiry: Expiry,
+        from: NotBehind,
+    ) -> bool {
         self.expires = resolve(expiry, self.expires, from);
         if can_be_stored(fields.fields()) {
-            let value = Value::Bytes(fields.into_bytes().into());
-            (self.value, self.float, self.kind) = (Some(value), None, Kind::Hash);
-            return true;
+            self.value = Some(Value::Bytes(fields.into_bytes().into()));
+        } else {
+            let mut table = Table::default();
+            table.set(fields.fields().entries(), true, usize::MAX);
+            self.hold(table);
         }
-        let mut table = Table::default();
-        table.set(fields.fields().entries(), true, usize::MAX);
-        self.hold(table);
+        (self.float, self.kind) = (None, kind);
         true
     }
 
+    /// With `only_new`, the fields that exist are left alone, and the others are noted as that.
     pub(super) fn set_fields(
         &mut self,
-        given: &FieldsBuf,
-        replace: bool,
+        given: Fields<'_>,
+        only_new: Option<Op>,
         terms: Terms,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
-        self.work += TABLE_WORK * given.fields().as_bytes().len();
-        if let (Some(only), Some(Value::Bytes(_))) = (only_field(given.fields()), &self.value) {
+        let replace = only_new.is_none();
+        self.work += TABLE_WORK * given.as_bytes().len();
+        if let (Some(only), Some(Value::Bytes(_))) = (only_field(given), &self.value) {
             return self.change_field(only.name, terms, |old| {
                 out.number = old.is_none().into();
                 Ok((replace || old.is_none()).then(|| (only.value.into(), only.expires)))
             });
         }
-        if !replace && self.notes.is_some() {
+        if let Some(op) = only_new.filter(|_| self.notes.is_some()) {
             let table = self.table()?;
-            let new = given.fields().entries().filter(|it| table.find(it.name).is_none());
+            let new = given.entries().filter(|it| table.find(it.name).is_none());
             let new = Vec::from_iter(new);
-            self.note_fields(Op::AddNewFields, new);
+            self.note_fields(op, new);
         }
-        let added = self.table()?.set(given.fields().entries(), replace, terms.longest_value());
+        let added = self.table()?.set(given.entries(), replace, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;
-        Ok(out.number > 0 || replace && !given.fields().is_empty())
+        Ok(out.number > 0 || replace && !given.is_empty())
     }
 
-    /// Returns how many there were.
-    pub(super) fn delete_fields(&mut self, names: Fields<'_>) -> Result<usize, Error> {
+    /// Counts those that there were, and notes them as `op`.
+    pub(super) fn delete_fields(
+        &mut self,
+        names: Fields<'_>,
+        op: Op,
+        out: &mut Outcome,
+    ) -> Result<bool, Error> {
         if let Some(cut) = only_field(names).and_then(|only| self.cut(only.name))
             && let Some(field) = cut.field
         {
             self.value = Some(Value::Bytes(cut.with(None).into()));
-            self.note_fields(Op::DeleteFields, [named(field.name)]);
-            return Ok(1);
+            self.note_fields(op, [named(field.name)]);
+            out.number = 1;
+            return Ok(true);
         }
         let table = self.table()?;
         let gone = Vec::from_iter(names.iter().map(|it| it.0).filter(|name| table.remove(name)));
-        self.note_fields(Op::DeleteFields, gone.iter().copied().map(named));
-        Ok(gone.len())
+        self.note_fields(op, gone.iter().copied().map(named));
+        out.number = gone.len() as i64;
+        Ok(out.number > 0)
     }
 
     pub(super) fn increment_field(

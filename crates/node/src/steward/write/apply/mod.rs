@@ -5,9 +5,13 @@ mod field_expiry;
 mod field_tests;
 mod float;
 mod hash;
+mod set;
+#[cfg(test)]
+mod set_tests;
 mod table;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod value;
 
 use std::cell::OnceCell;
@@ -80,6 +84,7 @@ impl Terms {
             Write::PutHash { expiry, fields, .. } => (*expiry, fields.fields()),
             Write::SetFields { fields, .. } => (Expiry::Never, fields.fields()),
             Write::Put { expiry, .. }
+            | Write::PutSet { expiry, .. }
             | Write::IncrementOnce { expiry, .. }
             | Write::IncrementUpTo { expiry, .. }
             | Write::Expire { expiry, .. }
@@ -112,6 +117,7 @@ pub fn put_value(step: &Write) -> &[u8] {
     match step {
         Write::Put { value, .. } => value,
         Write::PutHash { fields, .. } => fields.fields().as_bytes(),
+        Write::PutSet { members, .. } => members.members().as_fields().as_bytes(),
         _ => &[],
     }
 }
@@ -120,6 +126,7 @@ pub fn put_value(step: &Write) -> &[u8] {
 pub fn growth(step: &Write) -> usize {
     match step {
         Write::SetFields { .. } | Write::IncrementField { .. } => step.payload() + FIELD_FRAMING,
+        Write::AddMembers(_) => step.payload(),
         Write::PutHash { .. } => MARK_BYTES,
         Write::PutFields { fields, .. }
         | Write::ExpireFields { names: fields, .. }
@@ -137,7 +144,8 @@ pub fn is_blind(write: &Write) -> bool {
     matches!(
         write,
         Write::Put { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, return_old: false, .. }
-        | Write::PutHash { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, .. } if *expiry != Expiry::Keep
+        | Write::PutHash { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, .. }
+        | Write::PutSet { condition: Condition::Always | Condition::Unguarded { if_absent: false, .. }, expiry, .. } if *expiry != Expiry::Keep
     )
 }
 
@@ -280,7 +288,7 @@ impl<'a> State<'a> {
         if let (Some((mut note, ids)), Some(notes)) = (note, &mut self.notes) {
             note.has_ids = ids > 0 || !self.ids.chunks().numbers().is_empty();
             let has_fields = || self.value.as_ref().is_some_and(|it| it.len() > 0);
-            let expires = self.expires.filter(|_| self.kind != Kind::Hash || has_fields());
+            let expires = self.expires.filter(|_| !self.kind.has_parts() || has_fields());
             self.changed |= notes.end(note, &result, expires, &self.ids.list()[ids..]);
         }
         self.expire(terms.wall);
@@ -307,8 +315,7 @@ impl<'a> State<'a> {
     pub fn expire(&mut self, wall: NotAhead) -> bool {
         let expired = self.value.is_some() && self.expires.is_some_and(|at| wall.has_reached(at));
         let shrank = !expired && self.drop_expired_fields(wall);
-        if expired || self.value.as_ref().is_none_or(|it| self.kind == Kind::Hash && it.len() == 0)
-        {
+        if expired || self.value.as_ref().is_none_or(|it| self.kind.has_parts() && it.len() == 0) {
             (self.value, self.float, self.kind, self.expires) = Default::default();
         }
         if let Some(notes) = self.notes.as_mut().filter(|_| expired) {
@@ -363,15 +370,24 @@ impl<'a> State<'a> {
                 false
             }
             Write::PutHash { fields, condition, expiry } => {
-                self.holds(&condition)? && self.put_hash(fields, expiry, from)
+                self.holds(&condition)? && self.put_parts(Kind::Hash, fields, expiry, from)
             }
-            Write::SetFields { fields, replace } => {
-                self.set_fields(&fields, replace, terms, out)?
-            }
+            Write::SetFields { fields, replace } => self.set_fields(
+                fields.fields(),
+                (!replace).then_some(Op::AddNewFields),
+                terms,
+                out,
+            )?,
             Write::DeleteFields(names) => {
-                out.number = self.delete_fields(names.fields())? as i64;
-                out.number > 0
+                self.delete_fields(names.fields(), Op::DeleteFields, out)?
             }
+            Write::PutSet { members, condition, expiry } => {
+                self.holds(&condition)?
+                    && self.put_parts(Kind::Set, members.into_fields(), expiry, from)
+            }
+            Write::AddMembers(members) => self.add_members(members.members(), terms, out)?,
+            Write::RemoveMembers(members) => self.remove_members(members.members(), out)?,
+            Write::Throttle { rate, quantity } => self.throttle(rate, quantity, terms, out)?,
             Write::IncrementField { name, by } => self.increment_field(&name, by, terms, out)?,
             Write::GetFields(names) => {
                 out.old = Some(self.table()?.select(names.fields()));

@@ -1,11 +1,11 @@
-//! When a hash is logged as a [patch](hotshard_format::patch), and when it is *folded*, or logged whole again.
+//! When a hash or a set is logged as a [patch](hotshard_format::patch), and when it is *folded*, or logged whole again.
 //!
 //! Each patch repeats the changes since its base. A hash is folded once its patches have taken as many bytes
 //! as a fold does, which costs at most twice what the best choice would have. Changes of `c` bytes to a
 //! hash of `h` so log about `√(2ch)` each, and about `2c` if they go to the same few fields.
 
 use hotshard_format::patch::Patch;
-use hotshard_format::record::{Kind, Record};
+use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_map::{Mark, Space};
 
@@ -31,7 +31,7 @@ impl WriteStep<'_> {
     ) -> Vec<u8> {
         let shortest = SHORTEST.0.min(self.ctx.map.settings.segment_bytes as usize / SHORTEST.1);
         let pair = last.zip(next).filter(|(last, next)| {
-            next.kind == Kind::Hash && last.kind == Kind::Hash && next.value.len() >= shortest
+            next.kind.has_parts() && last.kind == next.kind && next.value.len() >= shortest
         });
         pair.and_then(|(last, next)| self.patch_if_it_pays(old, last, next)).unwrap_or_default()
     }

@@ -28,6 +28,7 @@ pub(super) fn only_deletes(write: &Write, state: &State<'_>, terms: Terms) -> bo
             || matches!(
                 step,
                 Write::DeleteFields(_)
+                    | Write::RemoveMembers(_)
                     | Write::Expire { .. }
                     | Write::ExpireFields { .. }
                     | Write::GetAndExpire(_)
