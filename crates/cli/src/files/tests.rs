@@ -186,7 +186,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
-        ("a.dump", b"hotshard dump\n\x06\0", "the dump has version 6"),
+        ("a.dump", b"hotshard dump\n\x07\0", "the dump has version 7"),
         ("a.jsonl", b"{\"key\":1,\"fields\":{}}", "line 1: a hash needs at least one field"),
         (
             "a.jsonl",
