@@ -269,7 +269,17 @@ fn separate_generators_merge_into_one_report() {
         assert!(refusal(dir, "merge 0.json 0.json").contains("given twice"));
         assert_eq!(right_report(dir, "merge 0.json --lost 1")["lost_generators"], 1);
         drift_is_told_from_a_stale_read(dir);
+        a_series_that_was_stopped_is_reported_as_far_as_it_went(dir);
     });
+}
+
+fn a_series_that_was_stopped_is_reported_as_far_as_it_went(dir: &Path) {
+    let mut file: Value =
+        serde_json::from_slice(&std::fs::read(dir.join("0.json")).unwrap()).unwrap();
+    file["plans"] = vec![file["plans"][0].clone(); 3].into();
+    std::fs::write(dir.join("stopped.json"), file.to_string()).unwrap();
+    let notes = right_report(dir, "merge stopped.json --lost 1")["notes"].to_string();
+    assert!(notes.contains("Only 1 of the 3 runs"), "{notes}");
 }
 
 /// Merges generator 0's file with altered copies of generator 1's.

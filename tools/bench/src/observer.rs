@@ -57,7 +57,9 @@ impl Observer {
         let (mut rounds, mut woken) = (0, None);
         while wanted && rounds < 3 * CHURN_ROUNDS && round()? {
             rounds += 1;
-            let before = std::mem::replace(&mut status, self.status()?);
+            // The coordinators may be choosing a leader.
+            let Ok(after) = self.status() else { continue };
+            let before = std::mem::replace(&mut status, after);
             if woken.is_some() || has_wrapped(&before, &status) {
                 let aged = woken.get_or_insert_with(Instant::now).elapsed() >= ageing;
                 if aged || rounds >= CHURN_ROUNDS {

@@ -64,7 +64,7 @@ fn obey(order: Order, slot: &mut Option<Generator>, socket: &UnixStream) -> Resu
     match (order, slot.as_mut().context("the generator is not prepared")) {
         (Order::Prepare(setup), _) => *slot = Some(Generator::new(*setup, JOIN_PATIENCE)?),
         (Order::Load, generator) => generator?.load(None)?,
-        (Order::Churn, generator) => generator?.churn()?,
+        (Order::Churn, generator) => generator?.churn(None)?,
         (Order::Run(plan, live), generator) => {
             let part = generator?.run(&plan, |at, tick| {
                 // If the benchmark is gone, sending the part fails too.

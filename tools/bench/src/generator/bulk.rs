@@ -14,19 +14,41 @@ use crate::target::Target;
 use crate::traffic::Key;
 use crate::units::Count;
 
-pub const WINDOW: usize = 2048;
+const JOBS: usize = 2048;
 /// The keys of one lookup while reading back, and the lookups under way.
 const READ_BACK: (usize, usize) = (128, 256);
 /// How often a long stage says how far it is.
 const PROGRESS: Duration = Duration::from_secs(10);
-/// A stage fails if nothing succeeds for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// For puts between machines, where one generator that gives up wastes the loads of all.
+const LONG_PATIENCE: Duration = Duration::from_secs(300);
 const PAUSE: Duration = Duration::from_millis(1);
+
+/// How many jobs a stage keeps under way. It fails if none succeeds within its patience.
+#[derive(Clone, Copy)]
+pub struct Window {
+    jobs: usize,
+    patience: Duration,
+}
+
+impl Window {
+    pub fn of(jobs: usize) -> Self {
+        Self { jobs, patience: PATIENCE }
+    }
+
+    /// A put takes several times as long between machines as within one.
+    pub fn of_puts(judge: &Judge, given: Option<usize>) -> Self {
+        match judge.ledger().is_complete() {
+            true => Self::of(given.unwrap_or(JOBS)),
+            false => Self { jobs: given.unwrap_or(4 * JOBS), patience: LONG_PATIENCE },
+        }
+    }
+}
 
 /// Makes a job of each item and ends it, again until `end` says that it succeeded.
 pub fn pump<S, I: Clone, T>(
     target: &mut impl Target,
-    window: usize,
+    Window { jobs, patience }: Window,
     state: &mut S,
     mut items: impl Iterator<Item = I>,
     begin: impl Fn(&mut S, I) -> (T, Job),
@@ -35,7 +57,7 @@ pub fn pump<S, I: Clone, T>(
     let (mut flights, mut again, mut ended) = (Slab::new(), Vec::new(), Vec::new());
     let mut last_success = Instant::now();
     loop {
-        while flights.len() < window
+        while flights.len() < jobs
             && let Some(item) = again.pop().or_else(|| items.next())
         {
             let (ticket, job) = begin(state, item.clone());
@@ -54,9 +76,9 @@ pub fn pump<S, I: Clone, T>(
         }
         if again.len() < count {
             last_success = Instant::now();
-        } else if last_success.elapsed() > PATIENCE {
+        } else if last_success.elapsed() > patience {
             let complaint = target.complaint().map(|text| format!(": {text}")).unwrap_or_default();
-            bail!("no request has succeeded for {PATIENCE:?}{complaint}");
+            bail!("no request has succeeded for {patience:?}{complaint}");
         } else if count == 0 {
             target.sleep(PAUSE);
         } else {
@@ -87,14 +109,9 @@ pub fn written(done: &Done) -> Result<bool> {
     }
 }
 
-/// A put takes several times as long between machines as within one.
-pub fn puts_under_way(judge: &Judge) -> usize {
-    if judge.ledger().is_complete() { WINDOW } else { 4 * WINDOW }
-}
-
 pub fn load(
     target: &mut impl Target,
-    window: usize,
+    window: Window,
     judge: &Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
@@ -111,7 +128,7 @@ pub fn load(
 /// A put that finds the pool full is repeated too, since the cleaner may yet make room.
 pub fn overwrite(
     target: &mut impl Target,
-    window: usize,
+    window: Window,
     judge: &mut Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
@@ -154,7 +171,7 @@ pub fn read_back(
         Ok(true)
     };
     let mut tally = (0, Wrongs::default());
-    pump(target, READ_BACK.1, &mut tally, std::iter::from_fn(batch), begin, end)?;
+    pump(target, Window::of(READ_BACK.1), &mut tally, std::iter::from_fn(batch), begin, end)?;
     Ok(tally)
 }
 
@@ -176,6 +193,6 @@ pub fn audit(target: &mut impl Target, judge: &Judge) -> Result<Audit> {
         Ok(true)
     };
     let places = 0..audit.totals.len();
-    pump(target, WINDOW, &mut audit, places, begin, end)?;
+    pump(target, Window::of(JOBS), &mut audit, places, begin, end)?;
     Ok(audit)
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use hotshard_client::{Condition, Done, Expiry, Job, Lookups, Write};
 use hotshard_format::write::parse_counter;
 
-use super::bulk::{pump, written};
+use super::bulk::{Window, pump, written};
 use super::unix_now;
 use crate::target::Target;
 
@@ -75,7 +75,7 @@ impl Meeting {
             Ok(true)
         };
         let mut arrival = None;
-        pump(target, 1, &mut arrival, [index].into_iter(), begin, end)?;
+        pump(target, Window::of(1), &mut arrival, [index].into_iter(), begin, end)?;
         Ok(arrival)
     }
 }
@@ -88,5 +88,5 @@ pub fn clear(target: &mut impl Target, seed: u64, index: u32) -> Result<()> {
 
 fn write(target: &mut impl Target, key: Vec<u8>, write: &Write) -> Result<()> {
     let begin = |(): &mut (), key| ((), Job::Write { key, write: write.clone() });
-    pump(target, 1, &mut (), [key].into_iter(), begin, |(), (), done| written(&done))
+    pump(target, Window::of(1), &mut (), [key].into_iter(), begin, |(), (), done| written(&done))
 }

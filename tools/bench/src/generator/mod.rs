@@ -183,7 +183,7 @@ impl Generator {
     /// Stores this generator's share of the keys, with so many puts under way.
     pub fn load(&mut self, window: Option<usize>) -> Result<()> {
         let judge = &self.judges[0];
-        let window = window.unwrap_or_else(|| bulk::puts_under_way(judge));
+        let window = bulk::Window::of_puts(judge, window);
         let keys = self.dataset.space().share(self.index, self.dataset.generators);
         let keys = bulk::with_progress("Loaded", keys);
         with_target!(&self.reach, true, |target| bulk::load(target, window, judge, keys))
@@ -212,13 +212,13 @@ impl Generator {
     }
 
     /// Does one round of overwriting its share of the features, as fast as the store takes it.
-    pub fn churn(&mut self) -> Result<()> {
+    pub fn churn(&mut self, window: Option<usize>) -> Result<()> {
         let (index, step) = (self.index, self.dataset.generators);
         let share = self.dataset.space().features.saturating_sub(index).div_ceil(step);
         let mut rng = rand::rng();
         let key = |_| Key { kind: Kind::Feature, id: index + step * rng.random_range(0..share) };
         let keys = (0..share.div_ceil(CHURN_ROUNDS)).map(key);
-        let window = bulk::puts_under_way(&self.judges[0]);
+        let window = bulk::Window::of_puts(&self.judges[0], window);
         with_target!(&self.reach, true, |target| bulk::overwrite(
             target,
             window,

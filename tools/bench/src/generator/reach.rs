@@ -81,7 +81,7 @@ impl Reach {
         let keys = keys.take_while(|_| Instant::now() < end).inspect(|_| rewritten += 1);
         with_target!(self, false, |target| bulk::overwrite(
             target,
-            rewrite.window as usize,
+            bulk::Window::of(rewrite.window as usize),
             judge,
             keys
         ))?;

@@ -12,7 +12,7 @@ use super::results::{Observed, Results};
 use crate::args::{Access, Load, Via};
 use crate::check::Offset;
 use crate::generator::{
-    Dataset, Generator, Incident, Meeting, Part, Plan, Route, Setup, TICK, unix_now,
+    Dataset, Generator, Incident, Meeting, Part, Plan, Route, Setup, TICK, Tick, unix_now,
 };
 use crate::limits::Limits;
 use crate::observer::Observer;
@@ -57,7 +57,10 @@ pub struct GeneratorArgs {
     /// The result file. It is written again after each run, and compressed if its name ends in .zst
     #[arg(long)]
     out: PathBuf,
-    /// The puts under way while loading. It gets no more done in the time that one takes [default: 8192]
+    /// Measured seconds of each of the --rates, in place of one --duration for all
+    #[arg(long, value_name = "SECONDS,...", value_delimiter = ',', conflicts_with = "excess_at", value_parser = value_parser!(u32).range(1..=86_400))]
+    durations: Vec<u32>,
+    /// The puts under way while loading and overwriting. It gets no more done in the time that one takes [default: 8192]
     #[arg(long, value_name = "PUTS", value_parser = value_parser!(u32).range(1..=1 << 18))]
     load_window: Option<u32>,
     /// After loading, overwrite keys to set the cleaner going, at most until the start is near
@@ -88,7 +91,9 @@ impl GeneratorArgs {
     fn check(&self) -> Result<()> {
         ensure!(self.index < self.count, "--index must be below --count");
         ensure!(self.access.is_given(), "give --coordinators, or --addresses with --via");
-        let in_time = self.kill_for.is_some() || self.kill_at < Some(self.load.duration);
+        let runs = self.load.all_rates().len();
+        ensure!([0, runs].contains(&self.durations.len()), "give --durations for all {runs} rates");
+        let in_time = self.kill_for.is_some() || self.kill_at < Some(self.seconds(runs - 1));
         ensure!(in_time, "--kill-at must lie within --duration");
         ensure!(self.kill_at.is_none() || self.count > 1, "--kill-at needs two generators or more");
         ensure!(self.start().is_none_or(|start| start > unix_now()), "--start-at has passed");
@@ -99,14 +104,20 @@ impl GeneratorArgs {
         self.start_at.map(|at| Duration::from_secs(at.into()))
     }
 
+    fn seconds(&self, nth: usize) -> u32 {
+        self.durations.get(nth).copied().unwrap_or(self.load.duration)
+    }
+
     /// The runs, of which the first starts at `first`. A kill falls in the last.
     fn plans(&self, dataset: &Dataset, first: Duration) -> Vec<Plan> {
         let (load, rates) = (&self.load, self.load.all_rates());
-        let length = Duration::from_secs((load.warm_up() + load.duration).into()) + DRAIN + AUDIT;
+        let length =
+            |nth| Duration::from_secs((load.warm_up() + self.seconds(nth)).into()) + DRAIN + AUDIT;
         let plan = |(nth, &rate)| {
             let kill_at = self.kill_at.filter(|_| nth + 1 == rates.len());
-            let seconds = kill_at.zip(self.kill_for).map_or(load.duration, |(at, more)| at + more);
-            let start = first + length * nth as u32;
+            let seconds =
+                kill_at.zip(self.kill_for).map_or(self.seconds(nth), |(at, more)| at + more);
+            let start = first + (0..nth).map(length).sum::<Duration>();
             let plan = load.plan(dataset, Limits::STANDARD, nth, rate, seconds, start);
             let kill = kill_at.map(|at| Incident::Kill { at: plan.tick_at(at) });
             Plan { incident: kill.or(plan.incident), ..plan }
@@ -136,13 +147,14 @@ impl GeneratorArgs {
         results: &mut Results,
     ) -> Result<Duration> {
         generator.clear_meetings()?;
-        let began = Instant::now();
-        generator.load(self.load_window.map(|puts| puts as usize))?;
+        let (began, window) = (Instant::now(), self.load_window.map(|puts| puts as usize));
+        generator.load(window)?;
         results.load_time = began.elapsed();
         eprintln!("Loaded in {:.0?}.", results.load_time);
         if let Some(observer) = observer.filter(|_| self.wake_cleaner) {
             let is_early = || self.start().is_none_or(|start| unix_now() + CALM < start);
-            let round = || if is_early() { generator.churn().map(|()| true) } else { Ok(false) };
+            let round =
+                || if is_early() { generator.churn(window).map(|()| true) } else { Ok(false) };
             let ageing = self.start().map_or(AGEING, |_| Duration::MAX);
             observer.wake_cleaner(&results.dataset, ageing, round)?;
         }
@@ -164,13 +176,15 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     let mut generator = args.join(&results.dataset)?;
     let observer = Observer::of(access)?;
     let first = args.prepare(&mut generator, observer.as_ref(), &mut results)?;
+    // Only here. One whose audit outlasts the pause between two runs begins the next late, and its requests count so.
+    ensure!(unix_now() < first, "this generator was not ready in time; give a later --start-at");
     results.plans = args.plans(&results.dataset, first);
     results.write(&args.out)?;
     results.plans.iter().for_each(announce);
     for plan in results.plans.clone() {
         let observer = observer.as_ref().filter(|_| *index == 0);
         let run = carry_out(&mut generator, &plan, access, observer)?;
-        eprintln!("Ran {}/s: {} wrong.", Count(plan.lookups_per_s), run.0.offered.wrongs.count);
+        sum_up(&plan, &run.0);
         results.runs.push(run);
         results.write(&args.out)?;
     }
@@ -197,6 +211,18 @@ fn announce(plan: &Plan) {
     if let Some(Incident::Kill { at }) = plan.incident {
         eprintln!("The kill is due at {}.", unix(at));
     }
+}
+
+fn sum_up(plan: &Plan, part: &Part) {
+    let all = Tick::merged(part.ticks.iter().skip(plan.measured.start as usize));
+    eprintln!(
+        "Ran {}/s: {} wrong. Here {} auctions and {} updates failed, and the auctions' p99 was {} ms.",
+        Count(plan.lookups_per_s),
+        part.offered.wrongs.count,
+        all.failed_auctions,
+        all.failed_updates,
+        all.auctions.quantile_ms(0.99)
+    );
 }
 
 /// Measures the clock of the coordinator or Redis-protocol server at `address` against `start`.
@@ -227,8 +253,6 @@ fn carry_out(
         sleep_until(edges[1]);
         Observed { status: before.zip(observer.status().ok()).map(Into::into), repair }
     };
-    let ready = unix_now() < plan.unix_start;
-    ensure!(ready, "this generator was not ready in time; give a later --start-at");
     let start = plan.start();
     let bracket = |address| {
         // A lost packet can fail a try. Any reading before the run and any after it bound the offset.
@@ -249,4 +273,34 @@ fn carry_out(
     });
     sleep_until(edges[1] + DRAIN);
     Ok((Part { audit: generator.audit()?, clocks, ..part? }, observed))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: GeneratorArgs,
+    }
+
+    #[test]
+    fn each_run_has_its_own_length_and_begins_after_the_last_ones_audit() {
+        let parse = |more: &str| {
+            let line = format!(
+                "generator auction --index 0 --count 2 --seed 1 --out x --coordinators a:1 --rates 1M,2M,3M {more}"
+            );
+            Line::parse_from(line.split(' ')).args
+        };
+        let args = parse("--durations 20,300,10 --kill-at 9");
+        args.check().unwrap();
+        let plans = args.plans(&args.load.dataset(1, 2).unwrap(), Duration::ZERO);
+        let times = plans.iter().map(|plan| (plan.unix_start.as_secs(), plan.seconds()));
+        assert_eq!(Vec::from_iter(times), [(0, 20.0), (31, 300.0), (342, 10.0)]);
+        assert!(parse("--durations 20,300").check().is_err());
+        assert!(parse("--durations 20,300,10 --kill-at 10").check().is_err());
+    }
 }

@@ -76,7 +76,9 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
     files.sort_by_key(|file| file.index);
     let rules = Rules { waive_update_limit: args.waive_update_limit, separate_machines: true };
     let (mut runs, mut doubt) = (Vec::new(), Duration::ZERO);
-    for (at, plan) in plans.into_iter().enumerate() {
+    let (planned, ran) = (plans.len(), files.iter().map(|file| file.runs.len()).max().unwrap_or(0));
+    ensure!(ran > 0, "no generator has finished a run");
+    for (at, plan) in plans.into_iter().enumerate().take(ran) {
         let (mut parts, observed): (Vec<_>, Vec<Observed>) =
             files.iter().filter_map(|file| file.runs.get(at).cloned()).unzip();
         let missing = dataset.generators as usize - parts.len();
@@ -110,6 +112,7 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
             "Order across machines was checked on a sample, with clocks {known} {doubt:.1?}."
         )),
         args.waive_update_limit.then(|| "The limit on the updates' latency was waived.".to_owned()),
+        (ran < planned).then(|| format!("Only {ran} of the {planned} runs were finished.")),
         (args.lost > 0).then(|| "A lost generator is in none of its run's figures.".to_owned()),
     ];
     let (hardware, notes) = (hardware.into_iter().collect(), notes.into_iter().flatten().collect());

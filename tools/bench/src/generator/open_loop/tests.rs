@@ -96,7 +96,7 @@ fn run_within(fault: Fault, deadline: Duration) -> (Wrongs, Tick) {
     let ledger = Ledger::shared(&SharedFile::new().unwrap().path(), space, 1).unwrap();
     let judge = &mut Judge::new(ledger.into(), &workload, 1, 0);
     let mut store = Fake::default();
-    bulk::load(&mut store, bulk::WINDOW, judge, space.share(0, 1)).unwrap();
+    bulk::load(&mut store, bulk::Window::of_puts(judge, None), judge, space.share(0, 1)).unwrap();
     store.fault = fault;
     let plan = &Plan { deadline, ..Plan::plain(100_000.0, 0..5, vec![2]) };
     let heats =
