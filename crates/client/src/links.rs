@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use hotshard_format::time::Moment;
-use hotshard_link::{Connection, Input, LinkError, Ready, Secret, clock};
+use hotshard_link::{Arrivals, Chore, Connection, Input, LinkError, Ready, Secret, clock};
 use hotshard_node::{LinkId, Node};
 use hotshard_wire::Identity;
 use mio::net::TcpListener;
@@ -48,12 +48,15 @@ pub(crate) struct Links {
     strangers: Vec<(usize, Moment)>,
     /// Links to serve in the next turn.
     ready: VecDeque<usize>,
+    arrivals: Arrivals,
     /// Links whose end the node has not heard of yet.
     ended: Vec<LinkId>,
     next_sweep: Moment,
     next_warning: Moment,
     /// The time spent in reading and writing sockets, until the engine takes it.
     pub socket_time: Duration,
+    /// Likewise, that spent on new inbound connections. It is no load, since it gives way.
+    pub greeting_time: Duration,
 }
 
 struct Link {
@@ -97,16 +100,20 @@ impl Links {
             resolving: Vec::new(),
             strangers: Vec::new(),
             ready: VecDeque::new(),
+            arrivals: Arrivals::default(),
             ended: Vec::new(),
             next_sweep: Moment(0),
             next_warning: Moment(0),
             socket_time: Duration::ZERO,
+            greeting_time: Duration::ZERO,
         })
     }
 
     /// When [`Links::serve`] has something to do even without an event.
     pub fn due(&self) -> Moment {
-        if self.ready.is_empty() && self.ended.is_empty() { self.next_sweep } else { Moment(0) }
+        let is_idle =
+            self.ready.is_empty() && self.ended.is_empty() && !self.arrivals.are_waiting();
+        if is_idle { self.next_sweep } else { Moment(0) }
     }
 
     /// Gives the node what has happened on its links.
@@ -127,7 +134,10 @@ impl Links {
 
         // A failed accept raises no new event, so each sweep tries again.
         if knocked || now >= self.next_sweep {
-            self.accept(node.identity(), now);
+            self.arrivals.knock();
+        }
+        if self.arrivals.are_waiting() {
+            self.greet(node, now);
         }
         if now >= self.next_sweep {
             self.sweep(now);
@@ -142,9 +152,28 @@ impl Links {
 
     fn list(&mut self, key: usize) {
         let link = &mut self.links[key];
-        if !mem::replace(&mut link.is_ready, true) {
-            self.ready.push_back(key);
+        match (mem::replace(&mut link.is_ready, true), link.id) {
+            (true, _) => {}
+            (false, Some(_)) => self.ready.push_back(key),
+            (false, None) => self.arrivals.list(key),
         }
+    }
+
+    fn greet(&mut self, node: &mut Node, now: Moment) {
+        let (began, socket_time) = (Moment(clock::boot_nanos()), self.socket_time);
+        while let Some(chore) = self.arrivals.next_chore(clock::boot_nanos()) {
+            match chore {
+                Chore::Accept => self.accept(node.identity(), now),
+                Chore::Serve(key) => {
+                    self.serve_one(key, node);
+                    if self.late_strangers(now).any(|late| late == key) {
+                        self.remove(key);
+                    }
+                }
+            }
+        }
+        self.socket_time = socket_time;
+        self.greeting_time += Moment(clock::boot_nanos()) - began;
     }
 
     fn serve_one(&mut self, key: usize, node: &mut Node) {
@@ -204,23 +233,24 @@ impl Links {
     }
 
     fn accept(&mut self, local: Identity, now: Moment) {
-        while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
-            if self.strangers.len() == MAX_STRANGERS {
-                self.remove(self.strangers[0].0);
-            }
-            let connection = Connection::accept(stream, local, self.secret.as_ref());
-            if let Ok(key) = connection.and_then(|connection| self.insert(connection)) {
-                self.strangers.push((key, now));
-            }
+        let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) else { return };
+        self.arrivals.knock();
+        if self.strangers.len() == MAX_STRANGERS {
+            self.remove(self.strangers[0].0);
+        }
+        let connection = Connection::accept(stream, local, self.secret.as_ref());
+        if let Ok(key) = connection.and_then(|connection| self.insert(connection)) {
+            self.strangers.push((key, now));
         }
     }
 
     fn sweep(&mut self, now: Moment) {
         self.next_sweep = now + SWEEP;
-        while let Some(&(key, _)) = self.strangers.first().filter(|(_, came)| now - *came >= SWEEP)
-        {
-            self.remove(key);
-        }
+        Vec::from_iter(self.late_strangers(now)).into_iter().for_each(|key| self.list(key));
+    }
+
+    fn late_strangers(&self, now: Moment) -> impl Iterator<Item = usize> {
+        self.strangers.iter().take_while(move |(_, came)| now - *came >= SWEEP).map(|it| it.0)
     }
 
     fn insert(&mut self, mut connection: Connection) -> io::Result<usize> {

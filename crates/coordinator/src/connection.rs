@@ -1,4 +1,4 @@
-//! An authenticated TCP connection on tokio that carries one message in each frame.
+//! A link on tokio, which carries one message in each frame.
 
 use std::io;
 use std::net::SocketAddr;
@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hotshard_link::{Secret, start_handshake};
-use hotshard_wire::handshake::{self, Side};
+use hotshard_link::{Codec, LinkError, Secret};
+use hotshard_wire::handshake::Side;
 use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, frame, region};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::Interest;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
@@ -22,7 +23,20 @@ const KEEPALIVE: Duration = Duration::from_secs(2);
 /// How long one of a name's addresses is tried alone, before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(50);
 
-pub struct Connection(BufReader<TcpStream>);
+/// One task may send while it receives. A send that is dropped midway leaves it unusable.
+pub struct Connection {
+    stream: TcpStream,
+    codec: Mutex<Box<Codec>>,
+}
+
+/// A connection on its way to another thread.
+pub struct Detached(std::net::TcpStream, Mutex<Box<Codec>>);
+
+impl Detached {
+    pub fn attach(self) -> io::Result<Connection> {
+        Ok(Connection { stream: TcpStream::from_std(self.0)?, codec: self.1 })
+    }
+}
 
 impl Connection {
     /// Connects as `local` to a process that must have the role `remote`.
@@ -50,9 +64,8 @@ impl Connection {
         Self::open(stream, Side::Acceptor, Role::Coordinator, secret).await
     }
 
-    /// Reads unbuffered, so that nothing past the handshake is taken from the socket.
     async fn open(
-        mut stream: TcpStream,
+        stream: TcpStream,
         side: Side,
         role: Role,
         secret: Option<&Secret>,
@@ -61,52 +74,93 @@ impl Connection {
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         let mut out = Vec::new();
-        let mut handshake = start_handshake(side, Identity::anonymous(role), secret, &mut out);
-        stream.write_all(&out).await?;
+        let codec = Codec::start(side, Identity::anonymous(role), secret, &mut out);
+        let connection = Self { stream, codec: Mutex::new(codec.into()) };
+        connection.write(&out).await?;
         loop {
             out.clear();
-            let body = read_frame(&mut stream, handshake::MAX_BODY).await?;
-            let step = handshake.receive(&body, &mut out);
-            stream.write_all(&out).await?;
-            if let Some(remote) = step.map_err(io::Error::other)? {
-                return Ok((Self(BufReader::new(stream)), remote));
+            connection.read().await?;
+            let step = connection.codec.lock().shake_hands(&mut out);
+            let sent = connection.write(&out).await;
+            let remote = step?;
+            sent?;
+            if let Some(remote) = remote {
+                return Ok((connection, remote));
             }
         }
     }
 
+    async fn read(&self) -> io::Result<()> {
+        let mut count = None;
+        while count.is_none() {
+            self.stream.readable().await?;
+            // A short read has emptied the socket. Saying so spares tokio a read that finds nothing.
+            let read = self.stream.try_io(Interest::READABLE, || {
+                let (bytes, is_full) = self.codec.lock().read(&self.stream)?;
+                count = Some(bytes);
+                if is_full { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+            });
+            read.or_else(
+                |it| if it.kind() == io::ErrorKind::WouldBlock { Ok(()) } else { Err(it) },
+            )?;
+        }
+        if count == Some(0) { Err(LinkError::Closed.into()) } else { Ok(()) }
+    }
+
+    async fn write(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let socket = SockRef::from(&self.stream);
+            let write = || socket.send_with_flags(bytes, libc::MSG_NOSIGNAL);
+            bytes = &bytes[self.stream.async_io(Interest::WRITABLE, write).await?..];
+        }
+        Ok(())
+    }
+
     pub fn peer_address(&self) -> io::Result<SocketAddr> {
-        self.0.get_ref().peer_addr()
+        self.stream.peer_addr()
     }
 
-    /// Frees a connection from which nothing has been received yet for use on another thread.
-    pub fn detach(self) -> io::Result<std::net::TcpStream> {
-        self.0.into_inner().into_std()
+    pub fn detach(self) -> io::Result<Detached> {
+        Ok(Detached(self.stream.into_std()?, self.codec))
     }
 
-    pub async fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.0.write_all(frame).await
+    /// It may also be given several frames.
+    pub async fn send_frame(&self, frame: &[u8]) -> io::Result<()> {
+        let (mut scratch, piece) = (Vec::new(), self.codec.lock().piece());
+        for piece in frame.chunks(piece) {
+            let bytes = self.codec.lock().encode(piece, &mut scratch)?;
+            self.write(bytes).await?;
+        }
+        hotshard_link::buffers::give_back(&mut scratch);
+        Ok(())
     }
 
-    pub async fn receive_frame(&mut self, limit: usize) -> io::Result<Vec<u8>> {
-        read_frame(&mut self.0, limit).await
+    /// It may be dropped without harm. Memory is taken as the bytes arrive, not on the word of the prefix.
+    pub async fn receive_frame(&self, limit: usize) -> io::Result<Vec<u8>> {
+        self.codec.lock().limit_bodies(limit);
+        // Frames that came in one read would otherwise keep the thread from its other tasks.
+        tokio::task::coop::consume_budget().await;
+        loop {
+            if let Some(body) = self.codec.lock().receive()? {
+                return Ok(body.into());
+            }
+            self.read().await?;
+        }
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         self.send_frame(&framed(message)).await
     }
 
+    /// It may be dropped without harm.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        read_message(&mut self.0, frame::MAX_CONTROL_BODY).await
+        postcard::from_bytes(&self.receive_frame(frame::MAX_CONTROL_BODY).await?)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 
     pub async fn call<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> io::Result<T> {
         self.send(message).await?;
         self.receive().await
-    }
-
-    /// Returns once something can be received. It may be dropped without harm.
-    pub async fn readable(&mut self) -> io::Result<()> {
-        self.0.fill_buf().await.map(drop)
     }
 
     /// Has a memory server run these verbs, and returns the last words of their results.
@@ -164,31 +218,6 @@ pub fn framed(message: &impl Serialize) -> Vec<u8> {
         postcard::to_extend(message, buffer).expect("encoding into memory cannot fail");
     frame::end(&mut buffer, start);
     buffer
-}
-
-pub async fn read_message<T: DeserializeOwned>(
-    reader: &mut (impl AsyncRead + Unpin),
-    limit: usize,
-) -> io::Result<T> {
-    postcard::from_bytes(&read_frame(reader, limit).await?)
-        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-}
-
-/// Memory is taken as the bytes arrive, not on the word of the prefix.
-pub async fn read_frame(
-    reader: &mut (impl AsyncRead + Unpin),
-    limit: usize,
-) -> io::Result<Vec<u8>> {
-    let length = reader.read_u32_le().await? as usize;
-    if length > limit {
-        let why = format!("a frame of {length} bytes is over the limit of {limit}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, why));
-    }
-    let mut body = Vec::with_capacity(length.min(1 << 16));
-    if reader.take(length as u64).read_to_end(&mut body).await? < length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    Ok(body)
 }
 
 pub async fn within<T>(

@@ -6,6 +6,9 @@ use std::net::{SocketAddr, TcpListener};
 use crate::Secret;
 use crate::congestion::tune;
 
+/// How many connections may wait to be accepted. One more has to wait a second before it tries again.
+const BACKLOG: i32 = 1024;
+
 /// A listener that other machines could reach would have had no credential.
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -45,6 +48,7 @@ pub fn listen(address: SocketAddr, secret: Option<&Secret>) -> Result<TcpListene
     let failed = |error| ListenError::Bind { address, error };
     let listener = TcpListener::bind(address).map_err(failed)?;
     tune(&listener);
+    rustix::net::listen(&listener, BACKLOG).map_err(|error| failed(error.into()))?;
     listener.set_nonblocking(true).map_err(failed)?;
     Ok(listener)
 }

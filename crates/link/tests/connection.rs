@@ -44,14 +44,17 @@ struct Pair {
 
 impl Pair {
     fn new(secrets: [&str; 2]) -> Self {
-        let [here, there] = secrets.map(|secret| Secret::new(secret.repeat(16)).unwrap());
+        Self::of(&secrets.map(|secret| Secret::new(secret.repeat(16)).unwrap()))
+    }
+
+    fn of([here, there]: &[Secret; 2]) -> Self {
         let listener = listen(([127, 0, 0, 1], 0).into(), None).unwrap();
         listener.set_nonblocking(false).unwrap();
-        let dialer = Connection::dial(listener.local_addr().unwrap(), DIALER, Some(&there));
+        let dialer = Connection::dial(listener.local_addr().unwrap(), DIALER, Some(there));
         let (stream, _) = listener.accept().unwrap();
         stream.set_nonblocking(true).unwrap();
         let stream = mio::net::TcpStream::from_std(stream);
-        let acceptor = Connection::accept(stream, ACCEPTOR, Some(&here));
+        let acceptor = Connection::accept(stream, ACCEPTOR, Some(here));
         let mut pair = Self { poller: Poller::new().unwrap(), ends: Vec::new() };
         for mut connection in [acceptor.unwrap(), dialer.unwrap()] {
             connection.register(pair.poller.registry(), Token(pair.ends.len())).unwrap();
@@ -61,9 +64,20 @@ impl Pair {
     }
 
     fn established() -> Self {
-        let mut pair = Self::new(["a", "a"]);
-        pair.run_until(|ends| ends.iter().all(|end| end.remote.is_some()));
-        pair
+        Self::new(["a", "a"]).establish()
+    }
+
+    fn establish(mut self) -> Self {
+        self.run_until(|ends| ends.iter().all(|end| end.remote.is_some()));
+        self
+    }
+
+    /// Whether a frame gets from this end to the other.
+    fn carries(&mut self, from: usize) -> bool {
+        let is_sent = self.ends[from].connection.send(&framed(b"hello")).is_ok();
+        let to = 1 - from;
+        self.run_until(|ends| !is_sent || !ends[to].frames.is_empty() || ends[to].error.is_some());
+        self.ends[to].frames.pop().is_some()
     }
 
     /// Serves an end only when an event or `has_input` says so, so that a lost edge shows.
@@ -90,9 +104,62 @@ fn framed(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
 }
 
+/// The acceptor's and the dialer's, each with a secret for each letter.
+fn secrets(letters: [&str; 2], is_plain: bool) -> [Secret; 2] {
+    letters.map(|letters| {
+        let secret = Secret::new([0; 16]).unwrap().with_plain_links(is_plain);
+        change(&secret, letters);
+        secret
+    })
+}
+
+fn change(secret: &Secret, letters: &str) {
+    secret.replace(letters.bytes().map(|letter| [letter; 16])).unwrap();
+}
+
+#[test]
+fn the_dialers_first_secret_signs_and_the_acceptor_takes_any() {
+    for is_plain in [false, true] {
+        for letters in [["ab", "b"], ["ab", "ba"], ["a", "ab"]] {
+            let mut pair = Pair::of(&secrets(letters, is_plain)).establish();
+            assert!(pair.carries(0) && pair.carries(1), "{letters:?}");
+        }
+        let mut pair = Pair::of(&secrets(["a", "ba"], is_plain));
+        pair.run_until(|ends| ends.iter().all(|end| end.error.is_some()));
+    }
+}
+
+#[test]
+fn an_encrypted_link_outlives_a_rotation() {
+    let secrets = secrets(["a", "a"], false);
+    let mut pair = Pair::of(&secrets).establish();
+    for (letters, end) in ["ab", "ba", "b", "bc", "c"].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        change(&secrets[end], letters);
+        assert!(pair.carries(0) && pair.carries(1), "{letters} at {end}");
+    }
+}
+
+#[test]
+fn a_link_carries_nothing_once_the_other_end_has_only_a_removed_secret() {
+    for (is_plain, end, from) in (0..8).map(|it| (it >= 4, it / 2 % 2, it % 2)) {
+        let secrets = secrets(["a", "a"], is_plain);
+        let mut pair = Pair::of(&secrets).establish();
+        change(&secrets[end], "ba");
+        assert!(pair.carries(0) && pair.carries(1));
+        change(&secrets[end], "b");
+        assert!(!pair.carries(from), "{is_plain} {end} {from}");
+    }
+}
+
 #[test]
 fn frames_of_every_size_arrive_in_order_however_they_are_cut() {
-    let mut pair = Pair::established();
+    for is_plain in [false, true] {
+        send_frames_of_every_size(Pair::of(&secrets(["a", "a"], is_plain)).establish());
+    }
+}
+
+fn send_frames_of_every_size(mut pair: Pair) {
     assert_eq!([pair.ends[0].remote, pair.ends[1].remote], [Some(DIALER), Some(ACCEPTOR)]);
     let mut random = fastrand::Rng::with_seed(1);
     let mut lengths = vec![0, frame::MAX_BODY];

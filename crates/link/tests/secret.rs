@@ -1,6 +1,8 @@
 //! Loading the secret, and the guard that requires it.
 
-use hotshard_link::{ListenError, Secret, SecretError, check_exposure, listen, start_handshake};
+use hotshard_link::{
+    Codec, ListenError, Secret, SecretError, check_exposure, listen, start_handshake,
+};
 use hotshard_wire::handshake::Side;
 use hotshard_wire::{Identity, Role};
 
@@ -16,6 +18,32 @@ fn a_secret_loads_from_a_file_and_is_never_shown() {
 
     std::fs::write(&path, "sixteen letters!\n").unwrap();
     assert_eq!(format!("{:?}", Secret::from_file(&path).unwrap()), "Secret(hidden)");
+}
+
+#[test]
+fn a_file_has_a_secret_on_each_line_and_a_bad_one_changes_nothing() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let [a, b] = ["a", "b"].map(|letter| letter.repeat(16));
+    let link = Codec::start(Side::Dialer, Identity::anonymous(Role::Admin), None, &mut Vec::new());
+    let accepts = |secret: &Secret, one: &[u8]| {
+        link.is_proof(secret, &link.prove(&Secret::new(one).unwrap()))
+    };
+    let accepted = |secret: &Secret| [&a, &b].map(|one| accepts(secret, one.as_bytes()));
+    std::fs::write(&file, &a).unwrap();
+    let secret = Secret::from_file(&file).unwrap();
+    for bad in [String::new(), format!("{b}\nshort"), format!("{b}\n").repeat(Secret::MOST + 1)] {
+        std::fs::write(&file, bad).unwrap();
+        assert!(secret.reload().is_err());
+        assert_eq!(accepted(&secret), [true, false]);
+    }
+    std::fs::write(&file, format!(" {b}\r\n\n{a}\n")).unwrap();
+    secret.clone().reload().unwrap();
+    assert_eq!(accepted(&secret), [true, true]);
+
+    let binary = b"\xff\n and more random bytes";
+    std::fs::write(&file, binary).unwrap();
+    secret.reload().unwrap();
+    assert!(accepts(&secret, binary) && accepted(&secret) == [false; 2]);
 }
 
 #[test]

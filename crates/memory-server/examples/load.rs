@@ -2,6 +2,7 @@
 //!
 //! `load mix NODES:MICROS:TIMES...`: each of so many nodes sends a frame every MICROS. Together they
 //! offer TIMES a server's share of 25M lookups and 3M updates a second. The server has the last CPU.
+//! With `HOTSHARD_SECRET` set, its links are encrypted.
 //! `load delay`: the round trip of one small read at several injected delays.
 
 #[path = "../tests/client/mod.rs"]
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use client::{Client, node, request};
 use hotshard_link::clock::boot_nanos;
-use hotshard_link::{Connection, Input, LinkError, Poller};
+use hotshard_link::{Connection, Input, LinkError, Poller, Secret};
 use hotshard_memory_server::{Config, Running, Server};
 use hotshard_wire::frame;
 use hotshard_wire::region::FIRST_EXTENT;
@@ -53,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
             let [others @ .., last] = &cpus[..] else { unreachable!("this thread has a CPU") };
             pin(*last)?;
-            let server = start(REGION, Duration::from_micros(10))?;
+            let server = start(REGION, Duration::from_micros(10), Secret::from_env()?)?;
             let others = &cpus[..others.len().clamp(1, 4)];
             args.try_for_each(|trial| mix(&server, others, &trial))
         }
@@ -68,9 +69,9 @@ fn pin(cpu: usize) -> std::io::Result<()> {
     Ok(sched_setaffinity(None, &only)?)
 }
 
-fn start(bytes: u64, delay: Duration) -> Result<Running, Box<dyn Error>> {
+fn start(bytes: u64, delay: Duration, secret: Option<Secret>) -> Result<Running, Box<dyn Error>> {
     let config = Config::new(([127, 0, 0, 1], 0).into(), bytes);
-    Ok(Server::bind(Config { delay, ..config })?.spawn()?)
+    Ok(Server::bind(Config { delay, secret, ..config })?.spawn()?)
 }
 
 fn server_cpu_nanos() -> Result<u64, Box<dyn Error>> {
@@ -148,8 +149,9 @@ fn drive(
 ) -> Result<Vec<u64>, LinkError> {
     pin(cpu)?;
     let (mut poller, mut rng, mut links) = (Poller::new()?, fastrand::Rng::new(), Vec::new());
+    let secret = Secret::from_env().map_err(std::io::Error::other)?;
     for nth in nodes {
-        let mut connection = Connection::dial(address, node(nth as u64 + 1), None)?;
+        let mut connection = Connection::dial(address, node(nth as u64 + 1), secret.as_ref())?;
         connection.register(poller.registry(), Token(links.len()))?;
         links.push((connection, start + rng.u64(..trial.period), VecDeque::new()));
     }
@@ -185,7 +187,7 @@ fn drive(
 }
 
 fn round_trip(micros: u64) -> Result<(), Box<dyn Error>> {
-    let server = start(1 << 20, Duration::from_micros(micros))?;
+    let server = start(1 << 20, Duration::from_micros(micros), None)?;
     let mut client = Client::connect(server.address(), node(1), None)?;
     let mut times = Vec::new();
     for _ in 0..2000 {

@@ -18,6 +18,10 @@ pub struct Config {
     pub bytes: u64,
     /// Required unless `listen` is on loopback.
     pub secret: Option<Secret>,
+    /// Links prove the secret, but are not encrypted.
+    // It saves a part of a busy server's core. It is off because whoever can read or alter the traffic can then read
+    // or change the data. Turn it on only on a network that is trusted. See journal/design/operations/encrypted-links.md.
+    pub plain_links: bool,
     /// Takes all of the region's memory at the start, or refuses to start. Without it, requests
     /// wait for page faults, and a region that does not fit is found out only when it fills.
     pub prefault: bool,
@@ -58,8 +62,18 @@ impl Config {
     /// A server with no secret and nothing injected.
     pub fn new(listen: SocketAddr, bytes: u64) -> Self {
         let (delay, jitter) = (Duration::ZERO, Duration::ZERO);
-        let rack = String::new();
-        Self { listen, bytes, secret: None, prefault: true, rack, delay, jitter, bandwidth: None }
+        let (secret, plain_links, rack) = Default::default();
+        Self {
+            listen,
+            bytes,
+            secret,
+            plain_links,
+            prefault: true,
+            rack,
+            delay,
+            jitter,
+            bandwidth: None,
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

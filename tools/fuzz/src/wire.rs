@@ -2,9 +2,10 @@
 
 use hotshard_format::fields::Fields;
 use hotshard_format::peer::{Head, Message};
+use hotshard_link::{Handshake, Secret};
 use hotshard_map::{ToCoordinator, ToNode};
 use hotshard_memory_server::Region;
-use hotshard_wire::handshake::{self, Handshake, Side};
+use hotshard_wire::handshake::Side;
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, frame};
@@ -14,14 +15,15 @@ use zerocopy::FromBytes;
 
 /// No frames get past either end of a handshake without its secret.
 pub fn handshake(bytes: &[u8]) {
-    let secrets = [None, Some(&b"what the fuzzer cannot sign with"[..])];
+    let secret = Secret::new("what the fuzzer cannot sign with").expect("it is long enough");
+    let secrets = [None, Some(&secret)];
     for (side, secret) in
         [Side::Dialer, Side::Acceptor].into_iter().flat_map(|side| secrets.map(|it| (side, it)))
     {
         let (mut input, mut out) = (bytes, Vec::new());
         let me = Identity::anonymous(Role::Node);
         let mut handshake = Handshake::start(side, me, secret, [7; 32], &mut out);
-        while let Ok(Some(body)) = frame::take(&mut input, handshake::MAX_BODY) {
+        while let Ok(Some(body)) = frame::take(&mut input, handshake.max_body()) {
             match handshake.receive(body, &mut out) {
                 Ok(None) => continue,
                 Ok(Some(remote)) => assert!(secret.is_none(), "{remote:?} got in"),

@@ -26,6 +26,9 @@ pub struct Args {
     /// Where nodes and coordinators connect [default: port 7200 on every address with a secret, else on 127.0.0.1]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Leave this server's links unencrypted, which saves a part of its core. Whoever can read or alter that traffic can then read or change the data
+    #[arg(long)]
+    plain_pool_links: bool,
     #[command(flatten)]
     prefault: Prefault,
     #[command(flatten)]
@@ -63,6 +66,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut process = Process::start(&args.common)?;
     let mut server = Server::bind(Config {
         secret: process.secret.clone(),
+        plain_links: args.plain_pool_links,
         prefault: args.prefault.is_on(),
         rack: args.common.rack.map(|rack| rack.to_string()).unwrap_or_default(),
         delay: Duration::from_micros(args.delay_us),

@@ -59,7 +59,7 @@ pub enum Event {
     Gossip(Gossip),
     /// The pool is slow to take a stamp, so nodes should try.
     Errand,
-    Node(std::net::TcpStream, OwnedSemaphorePermit),
+    Node(crate::connection::Detached, OwnedSemaphorePermit),
     Status(oneshot::Sender<Arc<Status>>),
     /// Answers with those that have not been heard since then.
     Muster(Moment, oneshot::Sender<Vec<String>>),

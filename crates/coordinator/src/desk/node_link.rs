@@ -10,14 +10,12 @@ use hotshard_link::clock;
 use hotshard_map::{ToCoordinator, ToNode};
 use hotshard_wire::frame;
 use parking_lot::Mutex;
-use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
 
 use super::vetting::Vetting;
-use crate::connection::{framed, read_frame, within};
+use crate::connection::{Detached, framed, within};
 use crate::shared::Shared;
 
 /// What may wait to be sent, not counting the largest message, which can be a whole map.
@@ -70,7 +68,7 @@ struct Waiting {
 impl NodeLink {
     pub fn start(
         id: LinkId,
-        stream: std::net::TcpStream,
+        link: Detached,
         place: OwnedSemaphorePermit,
         counter: &Arc<Counter>,
     ) -> Self {
@@ -78,7 +76,7 @@ impl NodeLink {
         let (source, own) = (outbox.clone(), counter.clone());
         let task = counter.runtime.spawn(async move {
             let _place = place;
-            let end = exchange(id, stream, &source, &own).await.map(|()| Received::Refused);
+            let end = exchange(id, link, &source, &own).await.map(|()| Received::Refused);
             let end = end.unwrap_or_else(|error| {
                 tracing::debug!(link = id.0, %error, "a node's link ended");
                 Received::End
@@ -115,18 +113,15 @@ impl Drop for NodeLink {
 /// Returns with no error when this end gives the link up.
 async fn exchange(
     id: LinkId,
-    stream: std::net::TcpStream,
+    link: Detached,
     outbox: &Outbox,
     Counter { grantor, shared, inbox, .. }: &Counter,
 ) -> io::Result<()> {
-    let mut stream = TcpStream::from_std(stream)?;
-    let (reader, mut writer) = stream.split();
-    let mut reader = BufReader::new(reader);
+    let link = link.attach()?;
     let reading = async {
         let mut vetting = Vetting::default();
         loop {
-            let body =
-                within(LINK_SILENCE, read_frame(&mut reader, frame::MAX_CONTROL_BODY)).await?;
+            let body = within(LINK_SILENCE, link.receive_frame(frame::MAX_CONTROL_BODY)).await?;
             if body.len() <= RENEWAL_BYTES
                 && let Ok(ToCoordinator::Renew(renewal)) = postcard::from_bytes(&body)
             {
@@ -147,7 +142,7 @@ async fn exchange(
         loop {
             outbox.filled.notified().await;
             let Waiting { frames, .. } = std::mem::take(&mut *outbox.waiting.lock());
-            writer.write_all(&frames).await?;
+            link.send_frame(&frames).await?;
         }
     };
     tokio::select! {

@@ -126,7 +126,9 @@ pub async fn dial(shared: &Shared, id: u64) -> io::Result<Link> {
         voters: roster.voters(),
         cluster: log.notes().cluster,
     };
-    within(CONNECT_LIMIT, async {
+    // Encryption adds a fifth round trip.
+    let limit = if secret.is_some() { CONNECT_LIMIT * 5 / 4 } else { CONNECT_LIMIT };
+    within(limit, async {
         let (mut connection, _) =
             Connection::dial(&address, Role::Coordinator, Role::Coordinator, secret.as_ref())
                 .await?;

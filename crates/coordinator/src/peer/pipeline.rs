@@ -52,11 +52,10 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
                 }
                 tokio::select! {
                     biased;
-                    readable = link.connection.readable() => break readable?,
+                    answer = link.connection.receive::<Answer<_>>() => break answer,
                     Some(next) = self.requests.next(), if sent.len() < WINDOW => request = Some(next),
                 }
             }
-            link.connection.receive::<Answer<_>>().await
         };
         let answer = within(left, exchange).await;
         let answer = self.client.accept(&link, answer)?;

@@ -1,11 +1,11 @@
 //! A plain blocking client, for the tests and the load example.
 #![allow(dead_code, reason = "each user needs a different part")]
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use hotshard_link::{Secret, start_handshake};
+use hotshard_link::{Codec, Secret};
 use hotshard_wire::handshake::Side;
 use hotshard_wire::verb::Verb;
 use hotshard_wire::{Identity, Role, frame};
@@ -13,6 +13,7 @@ use hotshard_wire::{Identity, Role, frame};
 pub struct Client {
     pub stream: TcpStream,
     pub server: Identity,
+    codec: Codec,
     body: Vec<u8>,
 }
 
@@ -37,31 +38,39 @@ impl Client {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(Duration::from_secs(30)))?;
-        let mut client = Self { stream, server: local, body: Vec::new() };
         let mut out = Vec::new();
-        let mut handshake = start_handshake(Side::Dialer, local, secret, &mut out);
+        let codec = Codec::start(Side::Dialer, local, secret, &mut out);
+        let mut client = Self { stream, server: local, codec, body: Vec::new() };
         loop {
             client.stream.write_all(&out)?;
             out.clear();
-            let step = handshake.receive(client.reply()?, &mut out);
-            if let Some(server) = step.map_err(io::Error::other)? {
+            client.read()?;
+            if let Some(server) = client.codec.shake_hands(&mut out)? {
                 return Ok(Self { server, ..client });
             }
         }
     }
 
+    fn read(&mut self) -> io::Result<()> {
+        match self.codec.read(&self.stream)? {
+            (0, _) => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Reads the next frame's body.
     pub fn reply(&mut self) -> io::Result<&[u8]> {
-        let mut prefix = [0; frame::PREFIX];
-        self.stream.read_exact(&mut prefix)?;
-        let length = frame::body_length(prefix, frame::MAX_BODY).map_err(io::Error::other)?;
-        self.body.resize(length, 0);
-        self.stream.read_exact(&mut self.body)?;
-        Ok(&self.body)
+        loop {
+            if let Some(body) = self.codec.receive()? {
+                body.clone_into(&mut self.body);
+                return Ok(&self.body);
+            }
+            self.read()?;
+        }
     }
 
     pub fn call(&mut self, verbs: &[Verb<'_>]) -> io::Result<&[u8]> {
-        self.stream.write_all(&request(verbs))?;
+        self.stream.write_all(self.codec.encode(&request(verbs), &mut Vec::new())?)?;
         self.reply()
     }
 }

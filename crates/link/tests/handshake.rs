@@ -1,17 +1,21 @@
 //! Two handshakes talking through buffers.
 
-use hotshard_wire::handshake::{Error, Handshake, MAX_BODY, Side};
+use hotshard_link::{Handshake, Secret};
+use hotshard_wire::handshake::{Error, MAX_BODY, Side};
 use hotshard_wire::{Identity, Role, frame};
 use proptest::prelude::*;
 
 const NODE: Identity = Identity { role: Role::Node, cluster: 3, incarnation: 4, region_bytes: 0 };
 const SERVER: Identity =
     Identity { role: Role::MemoryServer, cluster: 0, incarnation: 9, region_bytes: 1 << 40 };
+/// Unlike `SERVER`, it allows no plain links.
+const ENCRYPTING: Identity = Identity { incarnation: 10, ..SERVER };
 const SECRET: Option<&[u8]> = Some(b"the right secret");
 /// A hello and a proof, with their prefixes.
 const BYTES_EACH_WAY: usize = 4 + 68 + 4 + 32;
 /// Where in that the version begins.
 const VERSION: usize = 12;
+const PROTECTION: usize = 14;
 
 struct End {
     handshake: Handshake,
@@ -27,14 +31,17 @@ impl End {
 
     fn of(identity: Identity, side: Side, secret: Option<&[u8]>, nonce: u8) -> Self {
         let mut sent = Vec::new();
-        let handshake = Handshake::start(side, identity, secret, [nonce; 32], &mut sent);
+        let secret = secret.map(|it| Secret::new(it).unwrap().with_plain_links(identity == SERVER));
+        let handshake = Handshake::start(side, identity, secret.as_ref(), [nonce; 32], &mut sent);
         Self { handshake, sent, read: 0, result: None }
     }
 
     /// Takes what is new in `stream`, which is everything the other end has sent.
     fn hear(&mut self, stream: &[u8]) {
         let mut rest = &stream[self.read..];
-        while let (None, Ok(Some(body))) = (self.result, frame::take(&mut rest, MAX_BODY)) {
+        while let (None, Ok(Some(body))) =
+            (self.result, frame::take(&mut rest, self.handshake.max_body()))
+        {
             self.result = self.handshake.receive(body, &mut self.sent).transpose();
         }
         self.read = stream.len() - rest.len();
@@ -54,28 +61,33 @@ fn talk_to(to: Identity, secrets: [Option<&[u8]>; 2], path: impl Fn(Side, &mut [
         path(side, &mut bytes);
         bytes
     };
-    for _ in 0..2 {
+    for _ in 0..3 {
         dialer.hear(&carry(Side::Acceptor, &acceptor.sent));
         acceptor.hear(&carry(Side::Dialer, &dialer.sent));
     }
     [dialer, acceptor]
 }
 
-fn results(secrets: [Option<&[u8]>; 2]) -> [Result<Identity, Error>; 2] {
-    talk(secrets, |_, _| {}).map(|end| end.result.unwrap())
+fn results(to: Identity, secrets: [Option<&[u8]>; 2]) -> [Result<Identity, Error>; 2] {
+    talk_to(to, secrets, |_, _| {}).map(|end| end.result.unwrap())
 }
 
 #[test]
 fn ends_that_agree_learn_each_others_identity() {
-    assert_eq!(results([SECRET, SECRET]), [Ok(SERVER), Ok(NODE)]);
-    assert_eq!(results([None, None]), [Ok(SERVER), Ok(NODE)]);
+    for to in [SERVER, ENCRYPTING] {
+        assert_eq!(results(to, [SECRET, SECRET]), [Ok(to), Ok(NODE)]);
+        assert_eq!(results(to, [None, None]), [Ok(to), Ok(NODE)]);
+    }
 }
 
 #[test]
 fn both_ends_learn_why_secrets_do_not_match() {
-    assert_eq!(results([Some(b"another"), SECRET]), [Err(Error::WrongSecret); 2]);
-    assert_eq!(results([None, SECRET]), [Err(Error::NoSecretHere), Err(Error::NoSecretThere)]);
-    assert_eq!(results([SECRET, None]), [Err(Error::NoSecretThere), Err(Error::NoSecretHere)]);
+    let [here, there] = [Err(Error::NoSecretHere), Err(Error::NoSecretThere)];
+    for to in [SERVER, ENCRYPTING] {
+        assert_eq!(results(to, [Some(b"quite another one"), SECRET]), [Err(Error::WrongSecret); 2]);
+        assert_eq!(results(to, [None, SECRET]), [here, there]);
+        assert_eq!(results(to, [SECRET, None]), [there, here]);
+    }
 }
 
 #[test]
@@ -100,9 +112,10 @@ fn only_links_to_memory_servers_have_the_first_version() {
 #[test]
 fn no_changed_bit_lets_the_dialer_finish() {
     assert_eq!(talk([SECRET; 2], |_, _| {}).map(|end| end.sent.len()), [BYTES_EACH_WAY; 2]);
-    for sender in [Side::Dialer, Side::Acceptor] {
-        for bit in 0..BYTES_EACH_WAY * 8 {
-            let [dialer, acceptor] = talk([SECRET; 2], |side, bytes| {
+    let sides = [Side::Dialer, Side::Acceptor];
+    for (to, sender) in [SERVER, ENCRYPTING].into_iter().flat_map(|to| sides.map(|it| (to, it))) {
+        for bit in 0..talk_to(to, [SECRET; 2], |_, _| {})[sender as usize].sent.len() * 8 {
+            let [dialer, acceptor] = talk_to(to, [SECRET; 2], |side, bytes| {
                 if let Some(byte) = bytes.get_mut(bit / 8).filter(|_| side == sender) {
                     *byte ^= 1 << (bit % 8);
                 }
@@ -135,6 +148,63 @@ fn an_echo_is_not_taken_for_an_acceptor() {
     assert_eq!(dialer.result, Some(Err(Error::WrongSecret)));
 }
 
+/// Memory servers of 0.5.0 make and expect these.
+#[test]
+fn the_proofs_of_a_plain_link_never_change() {
+    let proof = |end: End| String::from_iter(end.sent[76..].iter().map(|it| format!("{it:02x}")));
+    let expected = [
+        "52ded575227a044084bd435e8668c9769b98b2caac9b96ca351c7f56a1a0c7a8",
+        "655ebd2de2e9ee4a8ac70e875f4c1de4a6300d39c96b8949f26feb803817f1c7",
+    ];
+    assert_eq!(talk([SECRET; 2], |_, _| {}).map(proof), expected);
+}
+
+#[test]
+fn nobody_on_the_path_can_talk_a_link_out_of_encryption() {
+    for to in [ENCRYPTING, Identity::anonymous(Role::Coordinator), NODE] {
+        for told_the_acceptor in [1, 2] {
+            let ends = talk_to(to, [SECRET; 2], |side, bytes| {
+                bytes[PROTECTION] = if side == Side::Acceptor { 1 } else { told_the_acceptor };
+            });
+            assert!(ends.iter().all(|end| !matches!(end.result, Some(Ok(_)))), "{to:?}");
+        }
+    }
+}
+
+#[test]
+fn only_a_memory_server_may_have_plain_links() {
+    let (secret, mut hello) = (Secret::new(SECRET.unwrap()).unwrap(), Vec::new());
+    Handshake::start(
+        Side::Acceptor,
+        NODE,
+        Some(&secret.with_plain_links(true)),
+        [2; 32],
+        &mut hello,
+    );
+    let mut dialer = End::new(Side::Dialer, SECRET, 1);
+    dialer.hear(&hello);
+    assert_eq!(dialer.result, Some(Err(Error::Unencrypted)));
+}
+
+/// It passes on the hellos and the proofs, and has a TLS exchange of its own with each end.
+#[test]
+fn a_connection_that_is_cut_in_two_gives_no_link() {
+    let [dialer, acceptor] = talk_to(ENCRYPTING, [SECRET; 2], |_, _| {});
+    let [other_dialer, _] = talk_to(ENCRYPTING, [SECRET; 2], |_, _| {});
+    assert_eq!([dialer.result, other_dialer.result], [Some(Ok(ENCRYPTING)); 2]);
+    assert_eq!(dialer.sent[..BYTES_EACH_WAY], other_dialer.sent[..BYTES_EACH_WAY]);
+    // The nonces are the same, so only the exporter value sets these handshakes apart.
+    for (side, recording) in [(Side::Dialer, dialer.sent), (Side::Acceptor, acceptor.sent)] {
+        let (proof, length) = (&recording[recording.len() - 32..], recording.len());
+        let [dialer, _] = talk_to(ENCRYPTING, [SECRET; 2], |sender, bytes| {
+            if sender == side && bytes.len() == length {
+                bytes[length - 32..].copy_from_slice(proof);
+            }
+        });
+        assert_eq!(dialer.result, Some(Err(Error::WrongSecret)), "{side:?}");
+    }
+}
+
 proptest! {
     #[test]
     fn a_cut_or_padded_hello_is_malformed(length in (0..MAX_BODY).prop_filter("", |n| *n != 68)) {
@@ -155,7 +225,7 @@ fn a_link_to_a_node_or_coordinator_opens_only_once_a_jumbo_frame_has_gone_each_w
             let carried = |side, sent: &[u8]| {
                 sent[..sent.len().min(if side == narrow { 9216 } else { usize::MAX })].to_vec()
             };
-            for _ in 0..3 {
+            for _ in 0..4 {
                 dialer.hear(&carried(Side::Acceptor, &acceptor.sent));
                 acceptor.hear(&carried(Side::Dialer, &dialer.sent));
             }
