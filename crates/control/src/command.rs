@@ -1,4 +1,4 @@
-//! The entries of the replicated log.
+//! What the leader asks of the state. None of it is stored or sent, so a release may change it freely.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -7,23 +7,22 @@ use hotshard_format::feed::Progress;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::Uptime;
 use hotshard_map::{Applicant, ClusterVersion, Proposal, Rack, Settings, Space, Topic};
-use serde::{Deserialize, Serialize};
 
 use crate::Policy;
 use crate::pool::Crew;
 
-/// One entry of the replicated log. It is harmless when it is applied late or twice.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Command {
+/// The steps of one [decision](crate::Decision). They are harmless when they are carried out late or twice.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Command {
     /// Lets the proposer recognise it.
-    pub(crate) tag: u64,
-    pub(crate) steps: Vec<Step>,
-    pub(crate) hints: Hints,
+    pub tag: u64,
+    pub steps: Vec<Step>,
+    pub hints: Hints,
 }
 
 /// What only the leader knows, for the steps that give work to members. It guides choices among
 /// members and nothing else, so it may be empty or stale.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Hints {
     /// Members that seem to be alive and to reach everything. One that joins between the proposal
     /// and its commit has shown neither.
@@ -32,7 +31,7 @@ pub(crate) struct Hints {
 }
 
 /// In lookups a second.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Loads {
     pub members: Vec<(Incarnation, u64)>,
     /// Only the shards that are to be dealt out.
@@ -40,7 +39,7 @@ pub(crate) struct Loads {
 }
 
 /// One change. Each names what it expects to find, and does nothing if that is no longer so.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Create {
         settings: Settings,
@@ -191,7 +190,7 @@ pub(crate) enum Step {
 }
 
 /// What the leader decides about ledgers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum FeedStep {
     /// Guards these prefixes of a new cluster, since ledgers may yet bring values for them.
     Expect(Vec<Vec<u8>>),

@@ -11,10 +11,11 @@ use crate::feed::Feed;
 use crate::leader::Leader;
 use crate::leases::Leases;
 use crate::roll::Roll;
+use crate::state::Draft;
 use crate::uptime::Second;
 use crate::view::Shared;
 use crate::{
-    Command, Config, Gossip, Grantor, LinkId, Output, Probe, Probed, Progress, Refusal, Request,
+    Config, Decision, Gossip, Grantor, LinkId, Output, Probe, Probed, Progress, Refusal, Request,
     Seed, State, Status,
 };
 
@@ -73,23 +74,18 @@ impl Control {
         &self.shared.state
     }
 
-    /// Applies the next committed entry.
-    pub fn apply(&mut self, command: Command, now: Now) {
+    /// Applies the next committed entry. The driver stops at one that [`State::enact`] refuses.
+    pub fn apply(&mut self, entry: &Decision, now: Now) {
         self.next_pass = Moment::default();
-        let Shared { state, leases, roll, moves, stock, clock, unfit_at, .. } = &mut self.shared;
+        let Shared { state, leases, roll, moves, stock, clock, .. } = &mut self.shared;
         let awake = clock.advance(now.moment);
-        let tag = command.tag;
-        let should_form = command.steps.contains(&Step::Form) && state.lacks_parts().is_none();
-        let (delta, moved) = state.apply_and_list_moves(command);
-        if should_form && !state.formed() {
-            *unfit_at = Some(state.map.version);
+        if let Some(leader) = &mut self.leader {
+            leader.applied(entry, state, awake);
         }
+        let changed = state.enact(entry).expect("the driver has read it");
         stock.applied(state, awake);
         roll.awaited.clone_from(&state.awaited);
-        if let Some(leader) = &mut self.leader {
-            leader.applied(tag, awake);
-        }
-        let Some(delta) = delta else { return };
+        let Some((delta, moved)) = changed else { return };
         moves.note(&moved, now.moment, leases.caught_up);
         if delta.changes.iter().any(|change| matches!(change, Change::Member(..))) {
             leases.follow(&state.map, awake);
@@ -268,6 +264,15 @@ impl Control {
         let mut next = self.feed.poll(map, now.moment, out).min(now.moment + TICK);
         if let Some(leader) = &mut self.leader {
             next = next.min(leader.poll(self.shared.view(now), &self.feed, out));
+            for command in leader.commands.drain(..) {
+                let draft = leader.draft.get_or_insert_with(|| Draft::new(&self.shared.state));
+                let forms =
+                    command.steps.contains(&Step::Form) && draft.state.lacks_parts().is_none();
+                out.push(Output::Propose(draft.decide(command)));
+                if forms && !draft.state.formed() {
+                    self.shared.unfit_at = Some(draft.state.map.version);
+                }
+            }
         }
         next
     }

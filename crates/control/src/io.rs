@@ -8,7 +8,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
 
-use crate::Command;
+use crate::Decision;
 use crate::standing::Standing;
 
 /// The driver's name for a link from a node. It is never used for a second link.
@@ -32,7 +32,7 @@ pub enum Output {
     /// In order. If the link's queue is too long, close the link.
     Send(LinkId, ToNode),
     /// Append this to the replicated log.
-    Propose(Command),
+    Propose(Decision),
     /// Send this to every other coordinator.
     Gossip(Gossip),
     Probe(Probe),

@@ -32,7 +32,6 @@ mod tenure;
 mod uptime;
 mod view;
 
-pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
 pub use grantor::Grantor;
@@ -40,8 +39,5 @@ pub use io::{
     Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };
 pub use roll::LINK_SILENCE;
-pub use state::State;
+pub use state::{Decision, State, Unreadable};
 pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
-
-/// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 8;

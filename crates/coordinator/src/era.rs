@@ -60,6 +60,10 @@ pub enum Doubt {
     TakingOver,
     #[error("it reaches too few memory servers, so it cannot tell whether it has been replaced")]
     Unassured,
+    #[error(
+        "another coordinator has made another state from the same log, and no majority shows which is right"
+    )]
+    Differs,
 }
 
 #[derive(Default)]
@@ -246,6 +250,9 @@ pub fn pool_assures<'a>(shared: &Shared, mut rest: impl Iterator<Item = &'a Acco
 
 /// It is called many times a second, which is how a pause is noticed.
 pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
+    if !shared.monitor.edit().checksums.is_upheld(shared.roster.voters()) {
+        return Some(Doubt::Differs);
+    }
     let (era, takeover) = (shared.log.era(), shared.log.takeover());
     let known = &mut *shared.era.known.lock();
     let by_others = match known.has_slept(now) {

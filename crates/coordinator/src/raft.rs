@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use hotshard_control::Command;
+use hotshard_control::Decision;
 use openraft::impls::{OneshotResponder, leader_id_std};
 use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload, Membership, SnapshotPolicy};
@@ -28,14 +28,14 @@ pub type Metrics = openraft::RaftMetrics<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Image>;
 
-/// A command in the log.
+/// A decision in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Logged(pub Command);
+pub struct Logged(pub Decision);
 
 impl fmt::Display for Logged {
-    /// The content is left out, because one command carries the cluster's hash seed.
+    /// The content is left out, because one decision carries the cluster's hash seed.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("command")
+        f.write_str("decision")
     }
 }
 

@@ -4,6 +4,7 @@
 pub mod batch;
 pub mod checksum;
 pub mod cursor;
+pub mod edits;
 pub mod encoding;
 pub mod feed;
 pub mod fields;

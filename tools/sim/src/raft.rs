@@ -1,7 +1,7 @@
 //! Raft, modelled as one agreed log. Proposals are delayed and lost, followers lag, and a deposed
 //! leader goes on thinking that it leads until it hears otherwise.
 
-use hotshard_control::{Command, State};
+use hotshard_control::{Decision, State};
 
 use crate::dice::{MILLI, Nanos};
 use crate::host::{COORDINATORS, Host};
@@ -13,16 +13,16 @@ const ELECTION: Nanos = 600 * MILLI;
 
 #[derive(Default)]
 pub struct Raft {
-    log: Vec<Command>,
+    log: Vec<Decision>,
     /// What the whole log adds up to.
     pub state: State,
     pub leader: Option<usize>,
     /// What the leader has appended and not yet committed.
-    pending: Vec<Command>,
+    pending: Vec<Decision>,
     /// How many of those a slow disk is storing, and until when. It takes no more meanwhile.
     syncing: Option<(usize, Nanos)>,
     /// Proposals that went astray, and will be appended after newer ones.
-    strays: Vec<Command>,
+    strays: Vec<Decision>,
     election: Option<Nanos>,
     /// Each coordinator's last snapshot, with the length of the log that it covers.
     pub stored: [(usize, State); COORDINATORS],
@@ -54,7 +54,7 @@ impl World {
         self.raft.leader.filter(|&leader| self.has_majority(leader))
     }
 
-    pub(crate) fn propose(&mut self, c: usize, command: Command) {
+    pub(crate) fn propose(&mut self, c: usize, command: Decision) {
         self.trace(format_args!("coordinator{c} proposes {command:?}"));
         if self.raft.leader == Some(c) && self.raft.loses_proposals_until[c] <= self.now() {
             self.raft.pending.push(command);
@@ -72,7 +72,7 @@ impl World {
         let Some(stored) = self.stored() else { return };
         for command in Vec::from_iter(self.raft.pending.drain(..stored)) {
             self.raft.log.push(command.clone());
-            if let Some(delta) = self.raft.state.apply(command) {
+            if let Some((delta, _)) = self.raft.state.enact(&command).expect("it reads back") {
                 self.trace(format_args!("committed {delta:?}"));
                 self.map_changed(&delta);
             }
@@ -113,7 +113,7 @@ impl World {
             coordinator.control.install(state, now);
         } else {
             for command in &self.raft.log[coordinator.applied..] {
-                coordinator.control.apply(command.clone(), now);
+                coordinator.control.apply(command, now);
             }
         }
         coordinator.applied = committed;

@@ -26,8 +26,9 @@ use crate::planner::Planner;
 use crate::repair::Repairer;
 use crate::reports::Reports;
 use crate::servers::ServerWatch;
+use crate::state::Draft;
 use crate::view::View;
-use crate::{Output, Probe, Probed};
+use crate::{Decision, Output, Probe, Probed, State};
 use batcher::{Batcher, LEISURELY_GAP, ROUTINE_GAP};
 use ledgers::LedgerWatch;
 use loss::Acceptance;
@@ -44,6 +45,10 @@ const HAND_OVER: Duration = Duration::from_millis(500);
 
 pub(crate) struct Leader {
     batcher: Batcher,
+    /// The commands that are yet to be decided.
+    pub commands: Vec<Command>,
+    /// It is made for the first command.
+    pub draft: Option<Draft>,
     pub members: MemberWatch,
     pub reports: Reports,
     pub servers: ServerWatch,
@@ -71,6 +76,8 @@ impl Leader {
     pub fn new(view: View) -> Self {
         Self {
             batcher: Batcher::new((view.seed.id << 56).wrapping_add(view.now.0)),
+            commands: Vec::new(),
+            draft: None,
             members: MemberWatch::new(view),
             reports: Reports::default(),
             servers: ServerWatch::default(),
@@ -93,9 +100,16 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, tag: u64, now: Awake) {
-        self.batcher.applied(tag, now);
-        self.muster.applied(tag);
+    /// Follows an entry that `state` is about to take.
+    pub fn applied(&mut self, entry: &Decision, state: &State, now: Awake) {
+        if let Some(again) = self.draft.as_mut().and_then(|draft| draft.follow(entry, state)) {
+            self.draft = None;
+            self.commands.splice(..0, again);
+        }
+        if state.is_base_of(entry) {
+            self.batcher.applied(entry.tag, now);
+        }
+        self.muster.applied(entry.tag);
     }
 
     pub fn received(&mut self, message: ToCoordinator, view: View) {
@@ -170,7 +184,7 @@ impl Leader {
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
             command.hints = self.hints(&command.steps, view);
-            out.push(Output::Propose(command));
+            self.commands.push(command);
         }
         let held = self.batcher.held_for(view.awake);
         held.map_or(self.next_tick, |span| self.next_tick.min(view.now + span))

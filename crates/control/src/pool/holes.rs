@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hotshard_format::editable;
+use hotshard_format::edits::Tracked;
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +16,16 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Holes {
     block: u64,
     /// From start to end. No two touch.
-    holes: BTreeMap<u64, u64>,
+    holes: Tracked<BTreeMap<u64, u64>>,
     /// The starts of the holes that hold a whole block.
-    roomy: BTreeSet<u64>,
+    roomy: Tracked<BTreeSet<u64>>,
     /// The other holes, as length and start.
-    slivers: BTreeSet<(u64, u64)>,
+    slivers: Tracked<BTreeSet<(u64, u64)>>,
     blocks: u64,
     bytes: u64,
 }
+
+editable!(Holes { whole: block, blocks, bytes; in_parts: holes, roomy, slivers; });
 
 impl Holes {
     pub fn new(region_bytes: u64, block: u64) -> Self {
@@ -110,24 +114,27 @@ impl Holes {
         if start >= end {
             return;
         }
-        let blocks = self.blocks_in(start, end);
-        match blocks {
-            0 => self.slivers.insert((end - start, start)),
-            _ => self.roomy.insert(start),
-        };
-        self.holes.insert(start, end);
-        self.blocks += blocks;
+        self.blocks += self.list(start..end, Some(()));
         self.bytes += end - start;
     }
 
     /// Returns the hole's end.
     fn remove(&mut self, start: u64) -> u64 {
-        let end = self.holes.remove(&start).expect("a hole starts here");
-        self.roomy.remove(&start);
-        self.slivers.remove(&(end - start, start));
-        self.blocks -= self.blocks_in(start, end);
+        let end = self.holes[&start];
+        self.blocks -= self.list(start..end, None);
         self.bytes -= end - start;
         end
+    }
+
+    /// Lists a hole, or with `None` strikes it out, and returns how many blocks it holds.
+    fn list(&mut self, Range { start, end }: Range<u64>, listed: Option<()>) -> u64 {
+        let blocks = self.blocks_in(start, end);
+        match blocks {
+            0 => self.slivers.set((end - start, start), listed),
+            _ => self.roomy.set(start, listed),
+        }
+        self.holes.set(start, listed.map(|()| end));
+        blocks
     }
 }
 

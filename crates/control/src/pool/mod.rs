@@ -8,9 +8,10 @@ mod supply;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hotshard_format::MAX_SEGMENTS;
+use hotshard_format::edits::Tracked;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::{MAX_SEGMENTS, editable};
 use hotshard_map::{Extent, Map, Server};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,8 @@ pub(crate) struct Arena {
     credit: i64,
 }
 
+editable!(Arena { whole: since, retired_bytes, table_bytes, credit; in_parts: holes, site, retired; });
+
 impl Arena {
     pub fn free_bytes(&self) -> u64 {
         self.holes.bytes() + self.site.holes.bytes() + self.retired_bytes
@@ -70,11 +73,13 @@ pub(crate) fn has_one_domain(map: &Map) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pool {
     pub arenas: BTreeMap<ServerId, Arena>,
-    free_ids: BTreeSet<SegmentId>,
+    free_ids: Tracked<BTreeSet<SegmentId>>,
     retired_ids: VecDeque<(MapVersion, SegmentId)>,
     /// Counts choices, to vary the pairs.
     draws: u64,
 }
+
+editable!(Pool { whole: draws; in_parts: arenas, free_ids, retired_ids; });
 
 impl Pool {
     pub fn add(&mut self, id: ServerId, region_bytes: u64, block: u32, since: MapVersion) {
@@ -92,7 +97,8 @@ impl Pool {
 
     /// The caller has checked the supply, and puts the row in the map before it asks again.
     pub fn take_id(&mut self, map: &Map) -> SegmentId {
-        self.free_ids.pop_first().unwrap_or(SegmentId(map.segments.len() as u32))
+        let free = self.free_ids.first().copied().inspect(|id| self.free_ids.set(*id, None));
+        free.unwrap_or(SegmentId(map.segments.len() as u32))
     }
 
     pub fn retire_id(&mut self, id: SegmentId, version: MapVersion) {
@@ -117,7 +123,7 @@ impl Pool {
     pub fn release(&mut self, map: &Map) {
         let settled = map.globals.settled;
         while let Some((_, id)) = self.retired_ids.pop_front_if(|(at, _)| *at <= settled) {
-            self.free_ids.insert(id);
+            self.free_ids.set(id, Some(()));
         }
         for (id, arena) in &mut self.arenas {
             let server = &map.servers[id];

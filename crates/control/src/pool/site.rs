@@ -15,6 +15,8 @@ pub(crate) struct Site {
     pub(super) holes: Holes,
 }
 
+hotshard_format::editable!(Site { whole: range; in_parts: holes; });
+
 impl Site {
     /// The part of `other` that lies within it. It is empty if there is none.
     pub fn overlap(&self, other: &Range<u64>) -> Range<u64> {

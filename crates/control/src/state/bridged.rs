@@ -94,7 +94,7 @@ fn edit(value: &mut Value, path: &str, change: &mut impl FnMut(&mut Fields, &str
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Command;
+    use crate::command::Command;
 
     /// The bridge wrote these in the simulator. They are never written again.
     fn snapshots() -> Vec<Vec<u8>> {

@@ -1,5 +1,5 @@
-//! The replicated state, and how a command changes it. Nothing here depends on time or on which
-//! coordinator runs it.
+//! The replicated state, and how a command changes it. Only the leader carries out commands, and the
+//! others follow its [decisions](Decision).
 
 mod ageing;
 mod bequests;
@@ -8,6 +8,7 @@ mod bridged;
 mod census;
 mod crowd;
 mod deal;
+mod decision;
 mod drained;
 mod feed;
 mod floor;
@@ -31,6 +32,7 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use hotshard_format::edits::Tracked;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::table::Geometry;
 use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
@@ -41,9 +43,12 @@ use crate::command::{Command, Hints, Step};
 use crate::pool::{Crew, Pool, Supply};
 pub(crate) use berths::rack_domain;
 pub(crate) use census::{Census, Homes, Kind, retained};
+pub use decision::Decision;
+pub(crate) use decision::Draft;
 use drained::Drained;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
+pub use snapshot::Unreadable;
 use stale::Keeping;
 pub(crate) use victims::Victim;
 
@@ -61,7 +66,7 @@ pub struct State {
     /// For each steward that has a shard.
     holdings: BTreeMap<Incarnation, Holding>,
     /// By segment id: the version that last sealed it.
-    pub(crate) sealed_at: Vec<MapVersion>,
+    pub(crate) sealed_at: Tracked<Vec<MapVersion>>,
     keeping: Keeping,
     pub(crate) victims: BTreeMap<SegmentId, Victim>,
     pub(crate) tally: Tally,
@@ -152,15 +157,13 @@ impl State {
         &self.map
     }
 
-    /// Carries out a committed command, and returns what it changed in the map.
-    pub fn apply(&mut self, command: Command) -> Option<Delta> {
+    #[cfg(test)]
+    fn apply(&mut self, command: Command) -> Option<Delta> {
         self.apply_and_list_moves(command).0
     }
 
-    pub(crate) fn apply_and_list_moves(
-        &mut self,
-        command: Command,
-    ) -> (Option<Delta>, Vec<ShardId>) {
+    /// Carries out a command, and returns what it changed in the map.
+    fn apply_and_list_moves(&mut self, command: Command) -> (Option<Delta>, Vec<ShardId>) {
         let globals = self.map.globals;
         for step in command.steps {
             self.step(step, &command.hints);
@@ -191,12 +194,14 @@ impl State {
         if self.map.globals != globals {
             changes.push(Change::Globals(self.map.globals));
         }
-        let delta = (!changes.is_empty()).then(|| {
-            self.map.version = self.next_version();
-            Delta { version: self.map.version, changes }
-        });
-        delta.iter().for_each(|delta| self.add_to_checksum(delta));
-        (delta, moved)
+        (self.delta_of(changes), moved)
+    }
+
+    /// Ends a version of the map, if anything has changed.
+    fn delta_of(&mut self, changes: Vec<Change>) -> Option<Delta> {
+        changes.first()?;
+        self.map.version = self.next_version();
+        Some(Delta { version: self.map.version, changes })
     }
 
     fn follow_servers(&mut self) {
@@ -388,8 +393,33 @@ impl State {
             (self.effects.regroups, self.effects.redraws) = (true, true);
             self.effects.redeals |= rack(row.as_ref()) != rack(self.map.servers.get(id));
         }
-        self.map.change(change.clone());
+        self.put(change.clone());
         self.effects.changes.push(change);
+    }
+
+    /// Changes a row, and the counts that follow from the map.
+    fn put(&mut self, change: Change) {
+        match &change {
+            Change::Shard(id, row) => {
+                let old = self.map.shards.get(id.index());
+                self.census.replace_shard(old, row);
+                let holding = self.holdings.entry(row.placement.steward).or_default();
+                holding.add(row.placement.owned, row.tables.index_bytes());
+                if let Some(old) = old {
+                    let holding = self.holdings.entry(old.placement.steward).or_default();
+                    holding.remove(old.placement.owned, old.tables.index_bytes());
+                    if holding.shards() == 0 {
+                        self.holdings.remove(&old.placement.steward);
+                    }
+                }
+            }
+            Change::Segment(id, row) => {
+                let old = self.map.segment(*id).map(|old| &old.replicas);
+                self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
+            }
+            _ => {}
+        }
+        self.map.change(change);
     }
 
     fn put_shard(&mut self, id: ShardId, row: Shard) {
@@ -400,22 +430,13 @@ impl State {
             self.note_loss();
         }
         let old = self.map.shards.get(id.index());
-        self.census.replace_shard(old, &row);
         self.keeping.replace(old.map_or(&[], |old| &old.tables.stale), &row.tables.stale);
-        let holding = self.holdings.entry(row.placement.steward).or_default();
-        holding.add(row.placement.owned, row.tables.index_bytes());
-        if let Some(old) = old {
-            let holding = self.holdings.entry(old.placement.steward).or_default();
-            holding.remove(old.placement.owned, old.tables.index_bytes());
-            if holding.shards() == 0 {
-                self.holdings.remove(&old.placement.steward);
-            }
-        }
-        if let Some(old) = old.map(victims::tenancy).filter(|old| old.0 != row.placement.steward) {
-            self.pass_debts_on(old, row.placement.steward);
-        }
+        let (giver, heir) = (old.map(victims::tenancy), row.placement.steward);
         self.note_start(&row);
         self.change(Change::Shard(id, row));
+        if let Some(giver) = giver.filter(|it| it.0 != heir) {
+            self.pass_debts_on(giver, heir);
+        }
     }
 
     fn put_segment(&mut self, id: SegmentId, row: Option<Segment>) {
@@ -423,8 +444,6 @@ impl State {
         if is_lost(row.as_ref()) && !is_lost(self.map.segment(id)) {
             self.note_loss();
         }
-        let old = self.map.segment(id).map(|old| &old.replicas);
-        self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
         let stays = |server| row.iter().flat_map(|row| &row.replicas).any(|it| it.server == server);
         self.write_off(id, |server| !stays(server));
         if row.is_none() {

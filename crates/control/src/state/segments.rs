@@ -60,7 +60,9 @@ impl State {
         });
         let ids = ids.collect();
         self.tally.segments_opened += wanted;
-        self.sealed_at.resize(self.map.segments.len(), MapVersion(0));
+        if self.sealed_at.len() < self.map.segments.len() {
+            self.sealed_at.set(self.map.segments.len() - 1, None);
+        }
         Some(ids)
     }
 
@@ -108,7 +110,7 @@ impl State {
     }
 
     fn seal_as(&mut self, id: SegmentId, state: SegmentState) {
-        self.sealed_at[id.index()] = self.next_version();
+        self.sealed_at.set(id.index(), Some(self.next_version()));
         self.tally.segments_sealed += 1;
         self.set_segment_state(id, state);
     }

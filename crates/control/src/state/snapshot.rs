@@ -1,37 +1,56 @@
 //! The state as coordinators store and compare it.
 
-use hotshard_map::Delta;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use hotshard_format::edits::take;
+use hotshard_map::{ClusterVersion, Unsupported};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{State, bridged};
-use crate::STATE_FORMAT;
 
-const HEADER: [u8; 2] = [0, STATE_FORMAT as u8];
+/// The cluster's version follows, and then the state in the format of that version.
+const HEADER: [u8; 2] = [0, 8];
+/// On average, a digest encodes at most this many shards and segments for each entry of the log.
+const ROWS_FOR_ENTRY: usize = 256;
+
+/// Why a snapshot or a decision cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    #[error(transparent)]
+    Release(#[from] Unsupported),
+    #[error("{0} cannot be decoded")]
+    Malformed(String),
+}
 
 impl State {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(HEADER, self))
+        postcard::to_stdvec(&(HEADER, self.map.globals.cluster_version, self))
             .expect("the state has only types that postcard encodes")
     }
 
-    /// Reads a snapshot of this release, or the last one of the bridge.
-    pub fn decode(snapshot: &[u8]) -> Result<Self, String> {
+    /// Reads a snapshot of a version that this release knows, or the last one of the bridge.
+    pub fn decode(snapshot: &[u8]) -> Result<Self, Unreadable> {
+        let malformed = || Unreadable::Malformed("the snapshot".into());
         match snapshot.split_first_chunk() {
-            Some((&HEADER, body)) => postcard::from_bytes(body).map_err(|it| it.to_string()),
-            Some((&bridged::HEADER, body)) => bridged::decode(body),
-            _ => Err("the snapshot has an unknown format".into()),
+            Some((&HEADER, mut body)) => {
+                take::<ClusterVersion>(&mut body).ok_or_else(malformed)?.check()?;
+                let state = take(&mut body);
+                state.filter(|_| body.is_empty()).ok_or_else(malformed)
+            }
+            Some((&bridged::HEADER, body)) => bridged::decode(body)
+                .map_err(|why| Unreadable::Malformed(format!("the bridge's snapshot ({why})"))),
+            _ => Err(malformed()),
         }
     }
 
-    /// It covers every change that the map has had, so two coordinators that have once differed always do.
+    /// It covers every decision that has changed the state, and so names the state that the next one needs.
     pub fn checksum(&self) -> u64 {
         self.checksum
     }
 
-    pub(super) fn add_to_checksum(&mut self, delta: &Delta) {
-        let bytes =
-            postcard::to_stdvec(delta).expect("a delta has only types that postcard encodes");
-        self.checksum = xxh3_64_with_seed(&bytes, self.checksum);
+    /// A hash of all that the state holds, if one is due after the entry with this index.
+    pub fn digest(&self, index: u64) -> Option<u64> {
+        let rows = self.map.shards.len() + self.map.segments.len();
+        let period = rows.div_ceil(ROWS_FOR_ENTRY).next_power_of_two();
+        index.is_multiple_of(period as u64).then(|| xxh3_64(&self.encode()))
     }
 
     /// Whether the bridge wrote this snapshot of a frozen state.

@@ -21,6 +21,8 @@ pub(super) struct Keeping {
     segments: VecDeque<SegmentId>,
 }
 
+hotshard_format::editable!(Keeping { whole: tables; in_parts: segments; });
+
 impl Keeping {
     /// Counts one shard's change from `old` stale tables to `new` ones.
     pub fn replace(&mut self, old: &[Stale], new: &[Stale]) {

@@ -407,6 +407,7 @@ fn scripts_of_cleaning() -> impl Strategy<Value = Script> {
 fn keeps_the_invariants(script: Script) -> Result<(), TestCaseError> {
     let mut state = formed();
     let mut follower = state.map.clone();
+    let mut draft = super::Draft::new(&state);
     let (mut auditor, mut past) = (Auditor::default(), Vec::new());
     let mut pending = Pending::default();
     for (kind, numbers) in script {
@@ -414,11 +415,13 @@ fn keeps_the_invariants(script: Script) -> Result<(), TestCaseError> {
         let Some(step) = late.or_else(|| step(&state, kind, numbers)) else { continue };
         past.push(step.clone());
         let old = state.map.clone();
-        if let Some(delta) = state.apply(command(vec![step.clone()])) {
+        let decision = draft.decide(command(vec![step.clone()]));
+        if let Some((delta, _)) = state.enact(&decision).unwrap() {
             delta.changes.into_iter().for_each(|change| follower.change(change));
             follower.version = delta.version;
         }
         prop_assert_eq!(&follower, &state.map);
+        prop_assert_eq!(&draft.state, &state);
         auditor.check(&old, &state.map);
         pending.check(&step, &old, &state);
         check_rows(&old, &state);

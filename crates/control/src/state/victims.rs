@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use hotshard_format::editable;
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Change, SegmentState, Shard};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Homes, State};
 
 /// What one steward has yet to say of one victim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Debt {
     /// Its shards that had come by this version are clean.
     clean_until: Option<MapVersion>,
@@ -21,13 +22,16 @@ struct Debt {
     since: MapVersion,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Victim {
     pub queued: MapVersion,
     /// The most that had to be moved when it was queued.
     pub live_bytes: u32,
     debts: BTreeMap<Incarnation, Debt>,
 }
+
+editable!(Debt { whole: clean_until, since; in_parts:; });
+editable!(Victim { whole: queued, live_bytes; in_parts: debts; });
 
 impl Victim {
     pub fn debtors(&self) -> impl ExactSizeIterator<Item = Incarnation> {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use hotshard_control::{
-    Command, Control, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
+    Control, Decision, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
     State,
 };
 use hotshard_format::ids::ShardId;
@@ -52,7 +52,7 @@ const MONITOR_STATUS: Duration = Duration::from_secs(1);
 
 /// Input from the other thread.
 pub enum Event {
-    Apply(Command),
+    Apply(Decision),
     Install(Box<State>),
     CaughtUp,
     Leading(bool),
@@ -151,7 +151,7 @@ struct Desk {
     links: BTreeMap<LinkId, NodeLink>,
     next_link: u64,
     counter: Arc<Counter>,
-    proposals: mpsc::Sender<Command>,
+    proposals: mpsc::Sender<Decision>,
     probes: JoinSet<(Probe, Probed)>,
     status_at: Moment,
     caught_up: bool,
@@ -265,11 +265,14 @@ impl Desk {
         }
     }
 
-    fn apply(&mut self, command: Command, now: Now) {
+    fn apply(&mut self, command: Decision, now: Now) {
         let began = clock::now().moment;
-        self.control.apply(command, now);
+        let version = self.control.state().map().globals.cluster_version;
+        self.control.apply(&command, now);
         self.replay += clock::now().moment - began;
-        if self.replay >= MOST_REPLAY && self.caught_up {
+        // The release after the next cannot read the entries from before.
+        let is_finalized = self.control.state().map().globals.cluster_version != version;
+        if self.replay >= MOST_REPLAY && self.caught_up || is_finalized {
             self.replay = Duration::ZERO;
             let raft = self.raft.clone();
             tokio::spawn(async move { raft.trigger().snapshot().await });
@@ -329,7 +332,7 @@ impl Desk {
             // Only renewals earn leases, so this one just says who leads.
             Output::Send(_, ToNode::Grant(_)) if doubt.is_some() => {}
             Output::Send(id, _) if doubt.is_some() => self.close(id),
-            _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind)) => {}
+            _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind | Doubt::Differs)) => {}
             Output::Send(id, message) => self.send(id, &message),
             Output::Propose(command) => drop(self.proposals.try_send(command)),
             Output::Gossip(gossip) => self.shared.roster.spread(gossip),

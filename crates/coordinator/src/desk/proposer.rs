@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hotshard_control::Command;
+use hotshard_control::Decision;
 use openraft::impls::OneshotResponder;
 use tokio::sync::mpsc;
 
@@ -15,7 +15,7 @@ use crate::raft::{Logged, Raft};
 /// those that matter.
 const IN_FLIGHT: usize = 256;
 
-pub async fn propose_all(raft: Raft, mut commands: mpsc::Receiver<Command>, monitor: Monitor) {
+pub async fn propose_all(raft: Raft, mut commands: mpsc::Receiver<Decision>, monitor: Monitor) {
     let mut in_flight = FuturesUnordered::new();
     loop {
         tokio::select! {

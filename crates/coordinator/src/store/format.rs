@@ -2,15 +2,15 @@
 
 use std::io;
 
-use hotshard_control::STATE_FORMAT;
 use serde::{Deserialize, Serialize};
 
-/// The version of everything in the folder but the commands and the state, and then theirs.
+/// The version of the folder's layout. From 1.8 on, each decision and snapshot also names the cluster's version, so
+/// a later release that changes only those leaves this as it is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Format(u16, u16);
 
 impl Format {
-    pub const LATEST: Self = Self(1, STATE_FORMAT);
+    pub const LATEST: Self = Self(1, 8);
     /// The bridge has begun to finalize the folder.
     const BRIDGE: Self = Self(1, 7);
 

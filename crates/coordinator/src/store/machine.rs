@@ -1,11 +1,11 @@
-//! Raft's state machine. It passes each command on to the desk, and keeps a second copy of the
+//! Raft's state machine. It passes each decision on to the desk, and keeps a second copy of the
 //! state, so that taking a snapshot never holds up the desk.
 
 use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
-use hotshard_control::{Command, State};
+use hotshard_control::{Decision, State, Unreadable};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, OptionalSend, RaftSnapshotBuilder, StoredMembership};
@@ -38,7 +38,9 @@ impl Machine {
     ) -> io::Result<Self> {
         let file = Arc::new(file);
         let (meta, state) = match file.newest() {
-            Some(snapshot) => (snapshot.meta, State::decode(&snapshot.snapshot).map_err(damaged)?),
+            Some(snapshot) => {
+                (snapshot.meta, State::decode(&snapshot.snapshot).map_err(unreadable)?)
+            }
             None => Default::default(),
         };
         Ok(Self { state: state.into(), meta, file, log, desk, monitor })
@@ -56,15 +58,21 @@ impl Machine {
         self.desk.send(event).await.map_err(|_| io::Error::other(crate::Error::Desk))
     }
 
-    /// Applies a command on another thread, since a step that changes every shard takes longer than a
-    /// leader may be silent.
-    async fn carry_out(&mut self, command: Command) -> io::Result<()> {
-        let mut state = std::mem::take(&mut self.state);
+    /// Applies an entry on another thread, since a change to every shard, or a digest, takes longer than a leader may
+    /// be silent. The desk gets only a decision that could be read.
+    async fn carry_out(&mut self, id: LogId, decision: Option<Decision>) -> io::Result<()> {
+        let (mut state, desk) = (std::mem::take(&mut self.state), self.desk.clone());
         let work = move || {
-            Arc::make_mut(&mut state).apply(command);
-            state
+            if let Some(decision) = decision {
+                Arc::make_mut(&mut state).enact(&decision).map_err(unreadable)?;
+                let told = desk.blocking_send(Event::Apply(decision));
+                told.map_err(|_| io::Error::other(crate::Error::Desk))?;
+            }
+            io::Result::Ok((state.digest(id.index), state))
         };
-        self.state = spawn_blocking(work).await?;
+        let digest;
+        (digest, self.state) = spawn_blocking(work).await??;
+        digest.into_iter().for_each(|it| self.monitor.edit().checksums.record(id, it));
         Ok(())
     }
 
@@ -76,6 +84,10 @@ impl Machine {
         }
         self.log.note(|notes| notes.cluster = cluster).await
     }
+}
+
+fn unreadable(why: Unreadable) -> io::Error {
+    if let Unreadable::Release(why) = why { io::Error::other(why) } else { damaged(why) }
 }
 
 impl RaftStateMachine<Types> for Machine {
@@ -91,18 +103,16 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + OptionalSend,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            match entry.payload {
-                EntryPayload::Blank => {}
-                EntryPayload::Normal(Logged(command)) => {
-                    self.tell_desk(Event::Apply(command.clone())).await?;
-                    self.carry_out(command).await?;
-                }
+            let decision = match entry.payload {
+                EntryPayload::Blank => None,
+                EntryPayload::Normal(Logged(decision)) => Some(decision),
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), voters);
+                    None
                 }
-            }
+            };
+            self.carry_out(entry.log_id, decision).await?;
             self.meta.last_log_id = Some(entry.log_id);
-            self.monitor.edit().checksums.record(entry.log_id, self.state.checksum());
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -119,7 +129,7 @@ impl RaftStateMachine<Types> for Machine {
         let (file, snapshot) =
             (self.file.clone(), Snapshot { meta: meta.clone(), snapshot: image });
         let store = move || {
-            let state = State::decode(&snapshot.snapshot).map_err(damaged)?;
+            let state = State::decode(&snapshot.snapshot).map_err(unreadable)?;
             file.save(&snapshot).map(|()| (Box::new(state.clone()), state))
         };
         let (copy, state) = spawn_blocking(store).await??;

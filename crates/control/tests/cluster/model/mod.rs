@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use hotshard_control::{
-    Command, Config, Control, LinkId, Notice, Output, Policy, Probed, Seed, State, Status,
+    Config, Control, Decision, LinkId, Notice, Output, Policy, Probed, Seed, State, Status,
 };
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Extent, Map, Rack};
@@ -124,8 +124,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub coordinators: Vec<Coordinator>,
     pub leader: usize,
-    pub log: Vec<Command>,
-    uncommitted: VecDeque<Command>,
+    pub log: Vec<Decision>,
+    uncommitted: VecDeque<Decision>,
     /// Nothing is committed while this is set.
     pub disks_stall: bool,
     /// A coordinator that is cut from the others, and so from the log.
@@ -299,7 +299,7 @@ impl Cluster {
         let coordinator = &mut self.coordinators[id];
         let known = if self.cut_off == Some(id) { coordinator.applied } else { self.log.len() };
         for command in &self.log[std::mem::replace(&mut coordinator.applied, known)..known] {
-            coordinator.timed(|control| control.apply(command.clone(), now));
+            coordinator.timed(|control| control.apply(command, now));
         }
         let next: Moment = coordinator.timed(|control| control.poll(now, &mut outputs));
         assert!(next > now.moment, "a driver would spin");
