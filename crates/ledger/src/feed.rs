@@ -422,3 +422,10 @@ impl Writer {
         self.database.execute_batch("PRAGMA max_page_count = 1").unwrap();
     }
 }
+
+#[test]
+#[ignore = "`.ci/run formats` runs it"]
+fn golden() {
+    let golden = hotshard_golden::Golden::default().shape::<(Head, Block, Kept, Witness)>();
+    golden.shape::<(crate::values::Head, crate::values::Row)>().check("ledger-folder");
+}

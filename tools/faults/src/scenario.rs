@@ -72,6 +72,8 @@ pub struct Shape {
     /// A ledger follows budgets that more clients spend from, and the run [ends in a power cut](crate::billing).
     /// It takes a C compiler.
     pub ledger: bool,
+    /// Processes can run `hotshard-next`, which lies beside the program.
+    pub upgrades: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
 }
 
@@ -90,6 +92,7 @@ impl Default for Shape {
             namespaces: false,
             slow_disks: false,
             ledger: false,
+            upgrades: false,
             flags: BTreeMap::new(),
         }
     }
@@ -159,6 +162,16 @@ pub enum Step {
     SaveDisk(Targets),
     RestoreDisk(Targets),
     WipeDisk(Targets),
+    /// Restarts these processes with a release, in turn and in good order.
+    Roll {
+        on: Targets,
+        to: crate::stage::Release,
+    },
+    /// `upgrade --finalize`, which must work, or must name the processes that are behind.
+    Finalize,
+    FailToFinalize,
+    /// Restarts each of these with the old release, which must be refused, and then with the new one.
+    FailToRollBack(Targets),
     /// Heals the network, resumes what is paused and restarts what is dead.
     Mend,
     /// Waits until every process is back and repair is done.

@@ -109,6 +109,20 @@ impl Script {
             Step::SaveDisk(targets) => self.on_disks(targets, "saved", Stage::save_disk),
             Step::RestoreDisk(targets) => self.on_disks(targets, "restored", Stage::restore_disk),
             Step::WipeDisk(targets) => self.on_disks(targets, "wiped", Stage::wipe_disk),
+            Step::Roll { on, to } => on.iter().try_for_each(|word| {
+                let id = self.terminate(word)?;
+                self.stage.install(id, *to)?;
+                self.run(&[Step::Mend, Step::Settle, Step::Wait(300)])
+            }),
+            Step::Finalize | Step::FailToFinalize => {
+                self.note("asked to finalize".to_owned());
+                self.stage.finalize(matches!(step, Step::Finalize))
+            }
+            Step::FailToRollBack(on) => on.iter().try_for_each(|word| {
+                let id = self.terminate(word)?;
+                self.stage.be_refused(id)?;
+                self.run(&[Step::Mend, Step::Settle])
+            }),
             Step::Mend => self.mend(),
             Step::Settle => self.settle(),
             Step::Burst { kind, group, ms } => {
@@ -155,6 +169,11 @@ impl Script {
         }
         let what = format!("{harm:?} {}", names(&victims)).to_lowercase();
         self.fault(what, &victims, true, |stage| stage.harm(&victims, harm))
+    }
+
+    fn terminate(&mut self, word: &str) -> Result<Id> {
+        let id = self.stage.pick(&[word.to_owned()], &[], &mut self.rng)?[0];
+        self.harm(&vec![name(id)], Harm::Terminated).map(|()| id)
     }
 
     fn cut(&mut self, step: &Step, near: &Targets, far: &Targets) -> Result<()> {

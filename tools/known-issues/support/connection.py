@@ -19,8 +19,8 @@ def encode(*words: object) -> bytes:
 class Connection:
     """A bare RESP2 connection. It returns errors as `Refused`, and never resends."""
 
-    def __init__(self, node: rig.Process, timeout: float = 20) -> None:
-        self.socket = socket.create_connection(("127.0.0.1", node.redis_port), timeout)
+    def __init__(self, node: rig.Process | tuple[str, int], timeout: float = 20) -> None:
+        self.socket = socket.create_connection(node if isinstance(node, tuple) else ("127.0.0.1", node.redis_port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.file = self.socket.makefile("rb")
 

@@ -14,10 +14,13 @@ use super::{State, Unreadable};
 use crate::command::Command;
 
 editable!(State {
-    whole: policy, first_nodes, last_incarnation, roster, tally, drained, crew, sockets, sightings,
+    whole:
+        policy, first_nodes, last_incarnation, roster, tally, drained, crew, sockets, sightings,
         racks_are_waived, next_starts, awaited, judging;
-    in_parts: pool, sealed_at, keeping, victims, givers, leads, former_holders;
-    left_out: map, census, holdings, checksum, effects;
+    in_parts:
+        pool, sealed_at, keeping, victims, givers, leads, former_holders;
+    left_out:
+        map, census, holdings, checksum, effects;
 });
 
 /// One entry of the replicated log. Its own fields are the same in every release.

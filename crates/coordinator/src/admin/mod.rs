@@ -100,3 +100,9 @@ enum Answer {
     /// Another coordinator, or this one later, may do better. It says why.
     NotNow(String),
 }
+
+#[test]
+#[ignore = "`.ci/run formats` runs it"]
+fn golden() {
+    hotshard_golden::Golden::default().shape::<Question>().shape::<Answer>().check("admin");
+}

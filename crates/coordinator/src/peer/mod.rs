@@ -114,3 +114,12 @@ impl Account {
         self.last.is_some_and(|last| last.index > 0)
     }
 }
+
+#[test]
+#[ignore = "`.ci/run formats` runs it"]
+fn golden() {
+    use openraft::raft::{AppendEntriesResponse, SnapshotResponse, VoteResponse};
+    (hotshard_golden::Golden::default().shape::<(Hello, Call, Account)>())
+        .shape::<(AppendEntriesResponse<Types>, VoteResponse<Types>, SnapshotResponse<Types>)>()
+        .check("coordinators");
+}

@@ -157,3 +157,12 @@ async fn a_vote_is_stored_at_once_and_its_win_with_the_next_entry() {
     let (log, ..) = open_in(&folder).unwrap();
     assert_eq!((monitor.counters().syncs, log.vote()), (2, Some(Vote::new_committed(2, 1))));
 }
+
+#[test]
+#[ignore = "`.ci/run formats` runs it"]
+fn golden() {
+    (hotshard_golden::Golden::default().shape::<hotshard_control::State>())
+        .shape::<(super::format::Format, super::Notes, crate::lineup::Lineup)>()
+        .shape::<(Entry, Vote, crate::raft::SnapshotMeta)>()
+        .check("coordinator-folder");
+}

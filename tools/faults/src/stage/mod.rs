@@ -4,6 +4,7 @@ mod cores;
 mod filters;
 mod monitor;
 mod power;
+mod releases;
 mod slow_disks;
 mod targets;
 
@@ -22,6 +23,8 @@ use hotshard_network::{Link, Network, Paths, Pauses, Wiring};
 use self::cores::Rival;
 pub use self::monitor::{Footprints, Monitor, ledger_lag_ms};
 use self::power::Power;
+pub use self::releases::Release;
+use self::releases::Releases;
 use self::slow_disks::SlowDisks;
 use crate::scenario::{Noise, Scenario};
 
@@ -50,6 +53,7 @@ pub struct Stage {
     network: Option<Network>,
     disks: Option<SlowDisks>,
     power: Option<Power>,
+    releases: Option<Releases>,
     deaf: BTreeSet<usize>,
     slowed: BTreeSet<Id>,
     throttled: BTreeSet<usize>,
@@ -68,6 +72,8 @@ impl Stage {
     /// With namespaces, this moves the calling thread to the private network for good.
     pub fn start(program: &Path, dir: &Path, scenario: &Scenario) -> Result<Self> {
         let shape = &scenario.cluster;
+        let releases = shape.upgrades.then(|| Releases::new(program, dir)).transpose()?;
+        let program = releases.as_ref().map_or(program, |it| &it.link);
         let mut spec = Spec {
             nodes: shape.nodes,
             memory_servers: shape.memory_servers,
@@ -124,6 +130,7 @@ impl Stage {
             network,
             disks,
             power,
+            releases,
             deaf,
             slowed,
             throttled: BTreeSet::new(),
@@ -278,6 +285,7 @@ impl Stage {
             if role == Role::MemoryServer && harm != Harm::Paused {
                 self.restarted.push(self.cluster.process(role, index).address);
             }
+            self.releases.iter().try_for_each(|it| it.prepare((role, index)))?;
             match harm {
                 Harm::Paused => self.resume((role, index))?,
                 _ => self.cluster.restart(role, index)?,
