@@ -73,6 +73,8 @@ def update(c, control):
     ]:
         helm("upgrade", "ads", chart, "--values=-", "--set", change)
         kubelet.run_until(lambda at=(role, mark), pods=pods: kubelet.unsafe or count(*at) >= pods, f"the update with {change} is stuck")
+        if count("memory-server", "broken"):
+            return True, "a broken image has reached the memory servers"
         helm("rollback", "ads")
         kubelet.run_until(is_as_at_first, f"the rollback of {change} is stuck")
         if kubelet.unsafe:

@@ -27,6 +27,9 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}
+  annotations:
+    # Helm changes the sets one by one, and `roll` waits until they agree in this.
+    hotshard/settings: {{ print .root.Chart.Version (toJson .root.Values) | sha256sum | quote }}
 spec:
   replicas: {{ .values.replicas }}
   serviceName: {{ $name }}
@@ -110,7 +113,8 @@ metadata:
   name: {{ $name }}
 spec:
   maxUnavailable: 1
-  unhealthyPodEvictionPolicy: IfHealthyBudget
+  # Only a ledger can hold nothing that the cluster needs while it is not ready.
+  unhealthyPodEvictionPolicy: {{ eq .role "ledger" | ternary "AlwaysAllow" "IfHealthyBudget" }}
   selector:
     matchLabels: {app: {{ $name }}}
 {{- end }}
