@@ -38,7 +38,9 @@ enum Command {
     Load(transfer::load::Args),
     /// Copy every key of a live cluster into a file
     Dump(transfer::dump::Args),
-    /// Print the changes that a ledger has kept, as JSON Lines
+    /// Copy a live Valkey or Redis, and follow it until the cut-over
+    Sync(transfer::sync::Args),
+    /// Print the changes that a ledger has kept, as JSON Lines or as commands for Valkey
     Tail(tail::Args),
     /// Put a ledger's values and ids into a cluster that is new or has lost data
     Restore(transfer::restore::Args),
@@ -76,6 +78,7 @@ fn run() -> Result<()> {
         Command::Top(args) => top::run(args),
         Command::Load(args) => transfer::load::run(args),
         Command::Dump(args) => transfer::dump::run(args),
+        Command::Sync(args) => transfer::sync::run(args),
         Command::Tail(args) => tail::run(args),
         Command::Restore(args) => transfer::restore::run(args),
         Command::Drain(args) => admin::drain::run(args),

@@ -7,18 +7,27 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hotshard_ledger::Tail;
 
 use crate::output::note;
 use crate::signals::Stop;
 use crate::stdio;
+use crate::transfer::resp;
 
 const POLL: Duration = Duration::from_millis(25);
 /// A ledger that runs has the cluster record a block well within this time.
 const RECORDING: Duration = Duration::from_secs(1);
 /// The cursor is saved whenever this much is out.
 const CHUNK: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// A line of JSON for each change
+    Jsonl,
+    /// Commands for `valkey-cli --pipe`, which give each key that changed its new value
+    Resp,
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,14 +40,24 @@ pub struct Args {
     /// Wait for more changes, until Ctrl-C
     #[arg(long, short)]
     follow: bool,
+    /// What to print
+    #[arg(long, default_value = "jsonl")]
+    format: Format,
+    #[command(flatten)]
+    slots: resp::Slots,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let stop = Stop::on_signal()?;
+    let (stop, is_resp) = (Stop::on_signal()?, args.format == Format::Resp);
+    args.slots.check(is_resp)?;
     let mut tail = Tail::open(&args.data, args.cursor.as_deref())?;
     let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
     let kind = output.metadata()?.file_type();
     // A full disk or a kill can have cut the last run's output short.
+    ensure!(
+        !(is_resp && kind.is_file() && output.metadata()?.len() > 0),
+        "commands cannot be added to a file, which may end in half of one; begin a new file"
+    );
     let mut is_torn = kind.is_file()
         && !stdio::ends_a_line(&output).context(
             "cannot tell whether the file on standard output ends in half a line; let this user read it, or begin a new one",
@@ -58,7 +77,14 @@ pub fn run(args: Args) -> Result<()> {
     let mut lines = Vec::new();
     let mut end = if args.follow { recorded_end(&mut tail)? } else { last_end(&mut tail)? };
     while !stop.is_requested() {
-        let has_more = tail.next(end, &mut lines);
+        let has_more = match args.format {
+            Format::Jsonl => tail.next(end, &mut lines),
+            Format::Resp => tail.next_values(end, |key, left| {
+                if args.slots.has(key) {
+                    lines.extend(resp::commands(key, left));
+                }
+            }),
+        };
         if lines.len() < CHUNK && matches!(has_more, Ok(true)) {
             continue;
         }

@@ -185,6 +185,11 @@ pub(crate) enum Step {
     /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
     AwaitHolder(Incarnation, hotshard_map::Applicant),
     Feed(FeedStep),
+    /// Gives the [import](hotshard_map::Import) to this run, or ends it, unless it has changed `after` that version.
+    Import {
+        run: Option<u64>,
+        after: MapVersion,
+    },
 }
 
 /// What the leader decides about ledgers.

@@ -158,6 +158,9 @@ pub enum Request {
     BeginDrain(ServerId),
     /// The second half. It never begins the drain again, and is refused once that has been called off.
     FinishDrain(ServerId),
+    /// Gives the [import](hotshard_map::Import) to this run, or ends it, unless it has changed `after` that version.
+    /// Done when every member has seen whichever change came next.
+    Import { run: Option<u64>, after: hotshard_format::ids::MapVersion },
 }
 
 /// How far a [`Request`] has come.

@@ -53,6 +53,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         lost,
         era: (lost == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),
         era_began: map.last_forfeit,
+        import: map.globals.import,
         ledgers: map.feed.ledgers.len() as u32,
         restorable_prefixes: (map.feed.ledgers.values())
             .filter(|ledger| lost > 0 || ledger.has_past || ledger.since < map.last_forfeit)

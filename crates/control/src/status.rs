@@ -50,6 +50,7 @@ pub struct Status {
     /// while data is lost.
     pub era: Option<Era>,
     pub era_began: MapVersion,
+    pub import: hotshard_map::Import,
     /// The ledgers for which changes are kept, whether or not they run.
     pub ledgers: u32,
     /// The prefixes of those that may have values from before this era, and of those that were restored.

@@ -298,6 +298,7 @@ impl<'a> Asked<'a> {
             | Write::ReturnAtMost(_)
             | Write::AllOrNone
             | Write::Unguarded(_)
+            | Write::Importing(_)
             | Write::Restoring { .. }
             | Write::Outline(_) => return None,
         })

@@ -128,6 +128,9 @@ pub enum Write {
     /// Takes `quantity` tokens from the bucket in this key, or else none. It is applied if it took any, and
     /// [`Rate::decision`] reads the rest of its outcome.
     Throttle { rate: Rate, quantity: u64 },
+    /// As the second step of a list, has the whole list refused unless this run has the cluster's import.
+    #[doc(hidden)]
+    Importing(u64),
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -206,6 +209,13 @@ impl Write {
         })
     }
 
+    /// The run of the import that it belongs to, if any.
+    #[doc(hidden)]
+    #[inline]
+    pub fn import(&self) -> Option<u64> {
+        if let [_, Self::Importing(run), ..] = self.steps() { Some(*run) } else { None }
+    }
+
     /// Whether it may need room for a new record.
     #[inline]
     pub fn stores(&self) -> bool {
@@ -235,6 +245,7 @@ impl Write {
                     | Self::ReturnAtMost(_)
                     | Self::AllOrNone
                     | Self::Unguarded(_)
+                    | Self::Importing(_)
                     | Self::Outline(_)
                     | Self::Restoring(Restoring { up_to: None, lacks_ids: false, .. })
             )

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::{fs, path};
 
 use anyhow::{Context, Result, ensure};
+use hotshard_format::feed::{Group, Held};
+use hotshard_format::record::Content;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::feed::{Blocks, Head, Reader, recorded};
+use crate::feed::{Block, Blocks, Head, Reader, recorded};
 use crate::lines;
 use crate::onlooker::Onlooker;
 
@@ -106,6 +108,40 @@ impl Tail {
 
     /// Appends the lines of the next block. Returns false if that is not before `end`.
     pub fn next(&mut self, end: u64, out: &mut Vec<u8>) -> Result<bool> {
+        self.advance(end, |number, block| {
+            match block {
+                Some(block) => lines::write_block(number, block, out),
+                None => lines::write_gap(number, None, out),
+            }
+            Ok(())
+        })
+    }
+
+    /// The same, but it gives what each key that changed was left with. It fails at a gap, and stays before it.
+    pub fn next_values(
+        &mut self,
+        end: u64,
+        mut take: impl FnMut(&[u8], Option<Content<'_>>),
+    ) -> Result<bool> {
+        self.advance(end, |_, block| {
+            let block = block.filter(|it| !it.follows_gap).context(
+                "the feed has a gap here, so changes are missing. Copy all keys with `hotshard dump --format resp`",
+            )?;
+            for (group, _) in block.pages.iter().flat_map(|page| Group::all_in(&page.groups)) {
+                if group.notes().any(|note| note.is_change()) {
+                    take(group.key, group.left.map(|Held { kind, value, expires }| Content { kind, value, expires }));
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Moves on once `take` has had the next block, or the number of a gap that no block follows.
+    fn advance(
+        &mut self,
+        end: u64,
+        take: impl FnOnce(u64, Option<&Block>) -> Result<()>,
+    ) -> Result<bool> {
         let mut number = self.cursor.next_block;
         if number >= end {
             return Ok(false);
@@ -115,14 +151,14 @@ impl Tail {
         loop {
             if let Some((mut block, checksum)) = self.feed.block(number)? {
                 block.follows_gap |= number > self.cursor.next_block;
-                lines::write_block(number, &block, out);
+                take(number, Some(&block))?;
                 (self.cursor.next_block, self.cursor.checksum) = (number + 1, checksum);
                 return Ok(true);
             }
             let Head { blocks, skipped, .. } = self.feed.head()?;
             number = blocks.start;
             if blocks.is_empty() {
-                lines::write_gap(number + skipped, None, out);
+                take(number + skipped, None)?;
                 self.cursor.next_block = number;
                 return Ok(true);
             }

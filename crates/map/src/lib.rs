@@ -33,7 +33,7 @@ pub use doubts::Doubts;
 pub use feed::{Border, Feed, FeedChange, FeedProposal, Item, Ledger, Topic};
 pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
 pub use harm::{Harm, Harms};
-pub use map::{Ageing, Change, Delta, Globals, Map, Settings, Space};
+pub use map::{Ageing, Change, Delta, Globals, Import, Map, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
     Advice, Errand, Grant, HotKey, LastIndex, MOST_GRACE, PING, PoolLink, REDIAL_AFTER, Reach,

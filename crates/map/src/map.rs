@@ -77,6 +77,16 @@ pub struct Globals {
     pub cluster_version: ClusterVersion,
     /// Only the room is left that freeing room needs. No record may be logged but in place of one in a victim.
     pub scarce: bool,
+    pub import: Import,
+}
+
+/// The right of one run of `hotshard sync` to overwrite keys. The first write of anyone else ends it, and waits
+/// for that. So while it stands, every value in the cluster is a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    pub run: Option<u64>,
+    /// The version that last began or ended one.
+    pub changed: MapVersion,
 }
 
 /// The cluster at one version. Version zero is the default value.

@@ -242,4 +242,6 @@ pub enum Proposal {
         server: ServerId,
         word: MapVersion,
     },
+    /// A client's write waits for the end of the [import](crate::Import) that began in this version.
+    EndImport(MapVersion),
 }

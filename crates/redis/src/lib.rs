@@ -42,6 +42,8 @@ mod tls;
 mod waiting;
 
 pub use acl::Users;
+#[doc(hidden)]
+pub use commands::{SLOTS, slot_of};
 pub use config::{Config, Password, ServeError};
 pub use server::{Server, serve};
 pub use stats::Stats;

@@ -9,8 +9,8 @@ use super::{compression, dump};
 /// How much of a file's start tells its kind.
 pub const HEAD_BYTES: u64 = 512;
 
-const REDIS_EXPORT: &str = "a Redis or Valkey RDB file. Start a server on it, and export its keys \
-                            with SCAN and GET as CSV or JSON Lines";
+const REDIS_EXPORT: &str =
+    "a Redis or Valkey RDB file. Start a server on it, and copy that with `hotshard sync`";
 
 const UTF_32: &str = "text in UTF-32. Save it as UTF-8";
 

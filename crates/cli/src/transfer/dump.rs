@@ -24,7 +24,7 @@ use super::losses::Outset;
 use super::pace::Pace;
 use super::summary::Summary;
 use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
-use super::{pipeline, progress_bar};
+use super::{pipeline, progress_bar, resp};
 use crate::files::compression::{Packing, plain_name};
 use crate::files::dump::Writer;
 use crate::files::label::Label;
@@ -52,6 +52,8 @@ enum Format {
     Dump,
     /// JSON Lines, which other programs can read too
     Jsonl,
+    /// Commands for `valkey-cli --pipe`
+    Resp,
 }
 
 #[derive(clap::Args)]
@@ -72,6 +74,8 @@ pub struct Args {
     /// Save only the keys that begin with this. Can be given several times
     #[arg(long, value_name = "TEXT")]
     prefix: Vec<OsString>,
+    #[command(flatten)]
+    slots: resp::Slots,
     #[command(flatten)]
     membership: Membership,
     #[command(flatten)]
@@ -97,6 +101,7 @@ impl Args {
 
 pub fn run(args: Args) -> Result<()> {
     let is_text = args.format()? == Format::Jsonl;
+    args.slots.check(args.format()? == Format::Resp)?;
     if args.file == Path::new("-") {
         ensure!(
             is_text || !io::stdout().is_terminal(),
@@ -149,12 +154,17 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let mut writer = match args.format()? {
         Format::Dump => Sink::Dump(Writer::new(output.writer(), label)?),
         Format::Jsonl => Sink::Jsonl(jsonl::dump::Writer::new(output.writer(), label)),
+        Format::Resp => Sink::Resp(io::BufWriter::new(output.writer())),
     };
     let (progress, counts) = thread::scope(|scope| {
         let (sender, pages) = mpsc::sync_channel(QUEUED_PAGES);
         let (shards, bar) = (&shards, &bar);
         let start = |(store, sender)| {
-            let sieve = Sieve { prefixes: &args.prefix, census: Census::new(guests.0.len()) };
+            let sieve = Sieve {
+                prefixes: &args.prefix,
+                slots: &args.slots,
+                census: Census::new(guests.0.len()),
+            };
             scope.spawn(move || scan(store, shards, sieve, &sender, bar))
         };
         let senders = std::iter::repeat_n(sender, guests.0.len());
@@ -170,9 +180,10 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     Ok((Summary::new(progress, counts).timed(start.elapsed()), era))
 }
 
-enum Sink<W> {
+enum Sink<W: Write> {
     Dump(Writer<W>),
     Jsonl(jsonl::dump::Writer<W>),
+    Resp(io::BufWriter<W>),
 }
 
 impl<W: Write> Sink<W> {
@@ -180,6 +191,9 @@ impl<W: Write> Sink<W> {
         match self {
             Self::Dump(writer) => writer.add(record),
             Self::Jsonl(writer) => writer.add(record),
+            Self::Resp(output) => {
+                output.write_all(&resp::commands(record.key, Some(record.content())))
+            }
         }
     }
 
@@ -187,6 +201,7 @@ impl<W: Write> Sink<W> {
         match self {
             Self::Dump(writer) => writer.finish(),
             Self::Jsonl(writer) => writer.finish(),
+            Self::Resp(mut output) => output.flush(),
         }
     }
 }
@@ -222,6 +237,7 @@ fn write_pages(
 /// Picks the keys that are to be saved, and counts them.
 struct Sieve<'a> {
     prefixes: &'a [OsString],
+    slots: &'a resp::Slots,
     census: Census,
 }
 
@@ -232,6 +248,7 @@ impl Sieve<'_> {
             let prefixes = self.prefixes.iter().map(|prefix| prefix.as_encoded_bytes());
             entries.retain(|entry| prefixes.clone().any(|prefix| entry.key.starts_with(prefix)));
         }
+        entries.retain(|entry| self.slots.has(&entry.key));
         entries.iter().for_each(|entry| self.census.add(Census::hash(&entry.key), Fate::Stored));
         Sifted { entries, read }
     }

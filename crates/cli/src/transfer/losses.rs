@@ -23,6 +23,15 @@ impl Outset {
         Ok(Self { status: status(&client)?, client })
     }
 
+    /// Asks once, and gives nothing unless the leader answers.
+    pub fn glance(&self) -> Option<Status> {
+        self.client.status().ok().map(|it| it.status).filter(|it| it.leading)
+    }
+
+    pub fn status_now(&self) -> Result<Status> {
+        status(&self.client)
+    }
+
     /// Whether no key can have vanished since, so that a scan which met no loss has missed none.
     pub fn is_same_era(&self) -> Result<bool> {
         Ok(status(&self.client)?.era == self.status.era)
@@ -30,15 +39,19 @@ impl Outset {
 
     /// Returns a version of the map that has taken the step, if any ever does.
     pub fn take(&self, step: RestoreStep) -> Result<MapVersion> {
-        let request = Request::Restore(step);
+        self.request(&Request::Restore(step))?;
+        Ok(status(&self.client)?.map_version)
+    }
+
+    /// Repeats the request until it is done.
+    pub fn request(&self, request: &Request) -> Result<()> {
         persist(|| {
             ensure!(
                 self.client.request(request.clone())? == Progress::Done,
                 "the map does not change"
             );
             Ok(())
-        })?;
-        Ok(status(&self.client)?.map_version)
+        })
     }
 
     /// Whether all that was stored since can be read, by what the servers show from now on.

@@ -10,10 +10,12 @@ pub mod load;
 mod losses;
 mod pace;
 mod receipts;
+pub mod resp;
 pub mod restore;
 mod source;
 mod spared;
 mod summary;
+pub mod sync;
 mod writer;
 
 use std::net::{IpAddr, SocketAddr};

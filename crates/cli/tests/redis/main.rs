@@ -9,6 +9,7 @@ mod clients;
 mod cluster_clients;
 mod differential;
 mod guards;
+mod moving;
 mod random;
 mod rig;
 mod rights;

@@ -42,6 +42,16 @@ impl Leader {
                 Ok(Progress::Pending(0))
             }
             Request::Restore(_) => Ok(Progress::Done),
+            Request::Import { run, after } if view.map.globals.import.changed == after => {
+                self.batcher.push(Step::Import { run, after });
+                Ok(Progress::Pending(0))
+            }
+            Request::Import { .. }
+                if view.map.globals.settled < view.map.globals.import.changed =>
+            {
+                Ok(Progress::Pending(0))
+            }
+            Request::Import { .. } => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

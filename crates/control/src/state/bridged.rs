@@ -53,6 +53,7 @@ fn modernise(state: &mut Value) {
         remove(state, path);
     }
     insert(state, "victims", &State::default().victims);
+    insert(state, "map.globals.import", &hotshard_map::Import::default());
     insert(state, "map.globals.cleaning", &Cleaning::default());
     insert(state, "tally.batches", &0);
     insert(state, "tally.surveys", &0);

@@ -12,6 +12,7 @@ mod drained;
 mod feed;
 mod floor;
 mod hand_over;
+mod import;
 mod in_place;
 mod marks;
 mod members;
@@ -253,6 +254,7 @@ impl State {
                 self.map.globals.cluster_version = version.max(self.map.globals.cluster_version);
             }
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::Import { run, after } => self.change_import(run, after),
             Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
@@ -316,6 +318,7 @@ impl State {
             }
             Proposal::Feed(proposal) => self.feed_proposal(from, proposal),
             Proposal::Recovered { evicted } => self.recovered(evicted, hints),
+            Proposal::EndImport(began) => self.change_import(None, began),
             Proposal::Drain => self.set_member_state(from, MemberState::Draining),
             Proposal::Rack(rack) => self.label_member(from, rack),
             Proposal::Depart => self.depart(from),

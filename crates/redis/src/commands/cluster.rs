@@ -10,7 +10,7 @@ use super::{Context, Handled, bad_subcommand, help, lowercase, quoted};
 use crate::resp::{Encoder, Words};
 use crate::standbys::Endpoint;
 
-const SLOTS: u16 = 1 << 14;
+pub const SLOTS: u16 = 1 << 14;
 const SUBCOMMANDS: &[&str] = &[
     "info",
     "keyslot",
@@ -103,8 +103,8 @@ fn id_of(Endpoint { host, port }: &Endpoint) -> String {
     format!("{:032x}{port:08x}", xxh3_128(format!("{host}:{port}").as_bytes()))
 }
 
-/// Only what is between the first braces counts, unless that is empty.
-fn slot_of(key: &[u8]) -> u16 {
+/// A key's slot in a Valkey Cluster. Only what is between the first braces counts, unless that is empty.
+pub fn slot_of(key: &[u8]) -> u16 {
     let after = key.iter().position(|&byte| byte == b'{').map(|at| &key[at + 1..]);
     let tag = after.and_then(|rest| Some(&rest[..rest.iter().position(|&byte| byte == b'}')?]));
     crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(key))

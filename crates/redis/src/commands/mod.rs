@@ -21,6 +21,7 @@ use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, Moment, UnixMillis, Writ
 
 pub use self::about::{Facts, Server};
 pub use self::clients::{Client, Roster};
+pub use self::cluster::{SLOTS, slot_of};
 pub use self::session::Session;
 use self::table::Command;
 pub use self::times::Time;

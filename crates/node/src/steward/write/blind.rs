@@ -30,7 +30,9 @@ pub fn needs_no_value(write: &Write) -> bool {
 /// Whether nothing limits what may be written to the key.
 #[inline]
 fn is_free(ctx: &Context, key: &[u8]) -> bool {
-    ctx.map.globals.space == Space::Ample && ctx.map.feed.restores.guard(key).is_none()
+    ctx.map.globals.space == Space::Ample
+        && ctx.map.globals.import.run.is_none()
+        && ctx.map.feed.restores.guard(key).is_none()
 }
 
 /// Tells whether a slot says all that such a write of the key needs. Only a record says whether it has expired.

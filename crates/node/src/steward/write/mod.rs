@@ -8,6 +8,7 @@ mod blind;
 mod bulk;
 pub mod change;
 pub mod ids;
+mod import;
 mod inbox;
 pub mod key_queue;
 pub mod outlook;

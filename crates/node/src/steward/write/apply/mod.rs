@@ -412,7 +412,10 @@ impl<'a> State<'a> {
                 self.expire_fields(names.fields(), (expiry, ExpiryGuard::default()), terms, tell)?
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
-            Write::ReturnAtMost(_) | Write::AllOrNone | Write::Unguarded(_) => false,
+            Write::ReturnAtMost(_)
+            | Write::AllOrNone
+            | Write::Unguarded(_)
+            | Write::Importing(_) => false,
             Write::Remember(seen) => {
                 self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
             }

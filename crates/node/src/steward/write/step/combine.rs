@@ -20,6 +20,7 @@ use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::{State, growth, is_blind, returns_value};
 use crate::steward::write::ids::{self, Gate, Passage, lost_until, remember_until};
+use crate::steward::write::import;
 use crate::steward::write::work::{Key, Queued};
 
 type Replies = SmallVec<[Reply; 4]>;
@@ -256,6 +257,7 @@ impl WriteStep<'_> {
             let queued = self.queue.pop_write().expect("it was there a moment ago");
             let result = match passage {
                 Passage::Refuse(error) => Err(error),
+                _ if !import::admits(self.ctx, &queued.write) => Err(Error::TryAgain),
                 _ if !self.has_room_for_reply(&queued, &group.state, bytes) => Err(Error::TryAgain),
                 _ if group.may_leave_record && group.has_place => self.apply(group, queued.write),
                 _ => self.apply_unless_it_leaves_a_record(group, queued.write),

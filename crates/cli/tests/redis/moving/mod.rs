@@ -1,0 +1,122 @@
+//! `sync` from real Valkey servers, and the way back to them.
+
+mod cluster;
+mod server;
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use hotshard_cluster::{PortRange, Signal};
+use redis::{Connection, FromRedisValue};
+use rustix::process::{Pid, kill_process};
+
+use crate::rig::{PROGRAM, Rig};
+
+const FOLLOWING: &str = "changes are being followed";
+
+/// It is killed when the test ends.
+struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    fn start(rig: &Rig, command: &mut Command) -> Self {
+        let log = rig.folder.path().join(format!("{}.log", fastrand::u64(..)));
+        let file = File::create(&log).unwrap();
+        command.current_dir(rig.folder.path()).stdin(Stdio::null());
+        Self { child: command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap(), log }
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(&self.log).unwrap()
+    }
+
+    #[track_caller]
+    fn until_it_says(&mut self, rig: &Rig, text: &str, times: usize) {
+        rig.until(|| {
+            assert!(self.child.try_wait().unwrap().is_none(), "{}", self.said());
+            self.said().matches(text).count() >= times
+        });
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    #[track_caller]
+    fn ends(mut self, rig: &Rig, well: bool, text: &str) -> String {
+        rig.until(|| self.child.try_wait().unwrap().is_some());
+        let said = self.said();
+        assert!(self.child.wait().unwrap().success() == well && said.contains(text), "{said}");
+        said
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+struct Valkey {
+    port: u16,
+    process: Process,
+    _ports: PortRange,
+}
+
+impl Valkey {
+    fn start(rig: &Rig, flags: &str) -> Self {
+        let ports = PortRange::reserve(2).unwrap();
+        let port = ports.first();
+        let own = format!(
+            "--bind 127.0.0.1 --port {port} --cluster-port {} --cluster-config-file {port}.conf --dbfilename {port}.rdb {flags}",
+            port + 1
+        );
+        let mut process = Process::start(
+            rig,
+            Command::new("valkey-server").args(own.split_whitespace()).args(["--save", ""]),
+        );
+        process.until_it_says(rig, "Ready to accept", 1);
+        Self { port, process, _ports: ports }
+    }
+
+    fn address(&self) -> String {
+        format!("127.0.0.1:{}", self.port)
+    }
+
+    fn connect(&self) -> Connection {
+        redis::Client::open(format!("redis://{}", self.address()))
+            .unwrap()
+            .get_connection()
+            .unwrap()
+    }
+
+    fn sync(&self, rig: &Rig, flags: &str) -> Process {
+        let line = format!("sync --dir cluster --parallel 1 --from {} {flags}", self.address());
+        Process::start(rig, Command::new(PROGRAM).args(line.split_whitespace()))
+    }
+
+    /// Sends it what this command of hotshard's prints.
+    fn take(&self, rig: &Rig, line: &str) {
+        let script =
+            format!("set -o pipefail; '{PROGRAM}' {line} | valkey-cli -p {} --pipe", self.port);
+        Process::start(rig, Command::new("bash").args(["-c", &script])).ends(
+            rig,
+            true,
+            "errors: 0,",
+        );
+    }
+}
+
+#[track_caller]
+fn ask<T: FromRedisValue>(server: &mut Connection, line: &str) -> T {
+    let mut words = line.split(' ');
+    redis::cmd(words.next().unwrap()).arg(Vec::from_iter(words)).query(server).unwrap()
+}
+
+#[track_caller]
+fn tell(server: &mut Connection, lines: &str) {
+    lines.split("; ").for_each(|line| _ = ask::<redis::Value>(server, line));
+}

@@ -1,0 +1,159 @@
+//! From one server: what is copied, what is found to differ, and what is never overwritten.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hotshard_cluster::Signal;
+use redis::Commands;
+
+use super::{FOLLOWING, Valkey, ask, tell};
+use crate::rig::Rig;
+
+const EVERY_KIND: &str = "SET plain 1; SET brief 2 PXAT 4000000000123; HSET hash b 1 a 2; SADD set 3 1 2; \
+                          HSETEX timed PXAT 4000000000456 FIELDS 1 a 1; HSET timed b 2; PEXPIREAT timed 4000000000789";
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn every_kind_arrives_with_its_expiry_and_goes_back() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let (theirs, ours) = (&mut source.connect(), &mut rig.redis(0));
+    tell(theirs, EVERY_KIND);
+    let odd = [(&b"\xff\r\n"[..], &b""[..]), (b"", &[7; 1 << 20])];
+    let () = theirs.mset(&odd).unwrap();
+    // They take several batches.
+    (0..40).for_each(|nth| theirs.set(format!("long:{nth}"), vec![nth as u8; 900_000]).unwrap());
+    source.sync(&rig, "").ends(&rig, true, "the same 47 keys. 47 values were stored");
+    assert_eq!(ask::<[i64; 2]>(ours, "HPEXPIRETIME timed FIELDS 2 a b"), [4000000000456, -1]);
+    assert_eq!(
+        ["brief", "timed", "set"].map(|key| ours.pexpire_time(key)),
+        [4000000000123, 4000000000789, -1i64].map(Ok)
+    );
+    assert_eq!(ours.mget(&odd.map(|it| it.0)), Ok(odd.map(|it| it.1.to_vec()).to_vec()));
+    assert_eq!(ask::<[u8; 3]>(ours, "SMEMBERS set"), [1, 2, 3]);
+    source.sync(&rig, "--verify").ends(&rig, true, "the same 47 keys");
+
+    tell(
+        theirs,
+        "DEL plain; PERSIST brief; HPERSIST timed FIELDS 1 a; SREM set 2; DEL hash; SADD hash a b; SET new 1",
+    );
+    let said = source.sync(&rig, "--verify").ends(&rig, false, "differ in 6 of the keys");
+    assert!(
+        said.contains("\"plain\" is only in hotshard") && said.contains("\"new\" is not in"),
+        "{said}"
+    );
+    source.sync(&rig, "").ends(&rig, true, "5 values were stored, and 1 keys deleted");
+
+    tell(theirs, "HPEXPIREAT timed 4000000000999 FIELDS 1 b");
+    source.sync(&rig, "").ends(&rig, true, "1 values were stored");
+    let back = Valkey::start(&rig, "");
+    back.take(&rig, "dump - --format resp --dir cluster");
+    back.sync(&rig, "--verify").ends(&rig, true, "the same 47 keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn keys_that_cannot_be_held_are_named_and_fail_the_copy() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let theirs = &mut source.connect();
+    tell(theirs, "SET good 1; SET later 1");
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    tell(
+        theirs,
+        "DEL later; RPUSH later a; ZADD ranks 1 a; SETRANGE long 1048576 x; RPUSH brief a",
+    );
+    let () =
+        theirs.hset_multiple("wide", &["a", "b"].map(|name| (name, vec![1u8; 600_000]))).unwrap();
+    sync.until_it_says(&rig, "the key", 5);
+    tell(theirs, "DEL brief");
+    sync.signal(Signal::INT);
+    let said = sync.ends(&rig, false, "cannot hold 4 of the keys");
+    for named in [
+        "\"later\" holds a list",
+        "\"ranks\" holds a zset",
+        "\"long\" is longer",
+        "\"wide\" is longer",
+    ] {
+        assert!(said.contains(named), "{said}");
+    }
+    source.sync(&rig, "--verify").ends(&rig, false, "cannot hold 4");
+    source.sync(&rig, "--skip-unsupported").ends(
+        &rig,
+        true,
+        "the same 1 keys. 4 more were left out",
+    );
+    tell(theirs, "SELECT 3; SET elsewhere 1");
+    source.sync(&rig, "--skip-unsupported").ends(&rig, false, "has keys in db3");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn no_write_of_a_client_is_undone() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let (theirs, ours) = (&mut source.connect(), &mut rig.redis(0));
+    tell(theirs, "SET budget 100");
+    tell(ours, "SET own 1");
+    source.sync(&rig, "").ends(&rig, false, "add --replace");
+    assert_eq!(ours.mget(&["own", "budget"]), Ok([Some(1), None]));
+
+    let [mut first, mut second] = [(); 2].map(|()| {
+        let mut sync = source.sync(&rig, "--follow --replace");
+        sync.until_it_says(&rig, FOLLOWING, 1);
+        sync
+    });
+    rig.until(|| first.child.try_wait().unwrap().is_some());
+    first.ends(&rig, false, "another sync has begun");
+    assert_eq!(ours.mget(&["own", "budget"]), Ok([None, Some(100)]));
+
+    // It sleeps through the cut-over, and wakes up to a change of the source.
+    second.until_it_says(&rig, FOLLOWING, 1);
+    second.signal(Signal::STOP);
+    tell(theirs, "SET budget 99");
+    assert_eq!(ask::<[i64; 2]>(ours, "HS.SPEND budget 70 bid"), [1, 30]);
+    second.signal(Signal::CONT);
+    second.ends(&rig, false, "a client has written to hotshard");
+    source.sync(&rig, "").ends(&rig, false, "add --replace");
+    assert_eq!(ours.get("budget"), Ok(30));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn changes_that_nobody_told_of_are_found_and_a_moving_source_is_no_success() {
+    let rig = Rig::new();
+    fs::write(rig.folder.path().join("password"), "s3cret\r\n").unwrap();
+    let source = Valkey::start(&rig, "");
+    let (theirs, ours) = (&mut source.connect(), &mut rig.redis(0));
+    tell(
+        theirs,
+        "SET flushed 1; ACL SETUSER copier on >s3cret ~* &* +@read +@connection +info +time +subscribe",
+    );
+    source.sync(&rig, "--from-user copier").ends(&rig, false, "refuses the user or the password");
+    let mut sync = source.sync(&rig, "--follow --from-user copier --from-password-file password");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    tell(theirs, "FLUSHALL; SET unheard 1");
+    sync.until_it_says(&rig, FOLLOWING, 2);
+    sync.signal(Signal::STOP);
+    tell(theirs, "CLIENT KILL TYPE pubsub; DEL unheard; SET kept 1");
+    sync.signal(Signal::CONT);
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "the same 1 keys");
+    assert_eq!(ours.mget(&["flushed", "unheard", "kept"]), Ok([None, None, Some(1)]));
+
+    let writes = AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while writes.load(Ordering::Relaxed) {
+                tell(theirs, "INCR kept");
+            }
+        });
+        let mut sync = source.sync(&rig, "");
+        _ = sync.child.wait();
+        writes.store(false, Ordering::Relaxed);
+        sync.ends(&rig, false, "still being written to");
+    });
+    source.process.signal(Signal::KILL);
+    source.sync(&rig, "--follow").ends(&rig, false, "cannot be read");
+}
