@@ -8,6 +8,7 @@ mod crowding;
 mod damage;
 mod feed;
 mod files;
+mod import;
 mod last_index;
 mod ledger;
 mod library;

@@ -109,6 +109,9 @@ pub struct Server {
 
 impl Server {
     pub fn send(&mut self, packed: &[u8]) -> Result<()> {
+        if packed.is_empty() {
+            return Ok(());
+        }
         self.connection.send_packed_command(packed).map_err(|error| failure(&self.address, &error))
     }
 
@@ -139,10 +142,12 @@ impl Server {
 fn failure(address: &Address, error: &RedisError) -> anyhow::Error {
     match error.code() {
         Some("NOAUTH") => anyhow!("{address} needs a password; give --from-password-file"),
-        Some(code) if !PASSING.contains(&code) => anyhow!("{address} refuses: {error}"),
-        None if error.kind() == redis::ErrorKind::AuthenticationFailed => {
+        code if code == Some("WRONGPASS")
+            || error.kind() == redis::ErrorKind::AuthenticationFailed =>
+        {
             anyhow!("{address} refuses the user or the password")
         }
+        Some(code) if !PASSING.contains(&code) => anyhow!("{address} refuses: {error}"),
         _ => Setback(format!("{address} cannot be read: {error}")).into(),
     }
 }

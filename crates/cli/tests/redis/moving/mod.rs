@@ -57,6 +57,9 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         _ = self.child.kill().and_then(|()| self.child.wait());
+        if std::thread::panicking() {
+            eprintln!("{}", self.said());
+        }
     }
 }
 
