@@ -161,6 +161,8 @@ pub enum Request {
     /// Gives the [import](hotshard_map::Import) to this run, or ends it, unless it has changed `after` that version.
     /// Done when every member has seen whichever change came next.
     Import { run: Option<u64>, after: hotshard_format::ids::MapVersion },
+    /// Done when the cluster has this version. The driver first makes sure that every process knows it.
+    Finalize(hotshard_map::ClusterVersion),
 }
 
 /// How far a [`Request`] has come.

@@ -16,10 +16,13 @@ fn copy(store: &Store, run: u64) -> Result<i64, Error> {
 #[test]
 fn only_the_last_run_writes_and_only_until_a_client_does() {
     let mut local = Local::start();
-    let (store, client) = (local.embed(), Client::new(local.cluster.manifest().coordinators(), None));
+    let (store, client) =
+        (local.embed(), Client::new(local.cluster.manifest().coordinators(), None));
     let begin = |run, after| {
         let request = Request::Import { run: Some(run), after };
-        eventually("it is done", || client.request(request.clone()).is_ok_and(|it| it == Progress::Done));
+        eventually("it is done", || {
+            client.request(request.clone()).is_ok_and(|it| it == Progress::Done)
+        });
         client.status().unwrap().status.import
     };
     let first = begin(1, MapVersion(0));
