@@ -79,6 +79,11 @@ fn regions(map: &Map, servers: impl Iterator<Item = ServerId>) -> Vec<(Domain, u
     servers.iter().map(|id| (domain(*id), map.servers[id].region_bytes)).collect()
 }
 
+/// Many tables are small ones, and those fit if their bytes do.
+fn has_many_tables(map: &Map) -> bool {
+    map.shards.len() > 32 * map.servers.len()
+}
+
 /// The deep reserve and the whole one, for a pool of this capacity.
 fn reserves(capacity: u64, members: u64) -> (u64, u64) {
     // Every member may need a segment for deletes, and losing a server takes up to a third of what is free.
@@ -127,8 +132,7 @@ impl Pool {
 
     /// The bytes of these servers' tables for which no other has the room, even with no segment in the way.
     fn homeless_bytes(&self, lost: &[ServerId], map: &Map) -> u64 {
-        // Many tables are small ones, and those fit if their bytes do.
-        if map.shards.len() > 32 * map.servers.len() {
+        if has_many_tables(map) {
             return 0;
         }
         let others = || self.usable(map).filter(|(id, ..)| !lost.contains(id));
@@ -150,6 +154,30 @@ impl Pool {
             fit.max().map(|(left, _)| *left -= tables.bytes()).is_none()
         });
         homeless.map(Tables::bytes).sum()
+    }
+
+    /// Whether it is plain that no one server's loss leaves a table homeless. Packing each one's tables in turn
+    /// would take time with the cube of their number.
+    fn has_homes_for_any(&self, map: &Map) -> bool {
+        if has_many_tables(map) {
+            return true;
+        }
+        let tables = || map.shards.iter().map(|row| &row.tables);
+        let held = sums(tables().flat_map(Tables::all_replicas).map(|it| (it.server, [1])));
+        let bytes = tables().map(Tables::bytes).fold(1, u64::max);
+        let others = tables().map(|it| it.all_replicas().count()).fold(1, usize::max) - 1;
+        let homes = || {
+            self.usable_rows(map).map(|(id, it, row)| {
+                let free = row.region_bytes.saturating_sub(FIRST_EXTENT + it.table_bytes);
+                (row.domain(id), [free / bytes])
+            })
+        };
+        // At worst, the lost server and the domains of a table's other replicas have the most homes.
+        let mut domains = Vec::from_iter(sums(homes()).into_iter().map(|(_, [sum])| sum));
+        domains.sort_unstable_by_key(|sum| Reverse(*sum));
+        let lost = homes().map(|(_, [own])| own).max().unwrap_or(0);
+        let left = domains.iter().skip(others).sum::<u64>().saturating_sub(lost);
+        held.iter().all(|(_, [count])| *count <= left)
     }
 
     /// The segments that would be free if this server had so many bytes fewer.
@@ -201,8 +229,9 @@ impl Pool {
             let known = known.entry((domains[&map.domain_of(lost)], size));
             Reverse(*known.or_insert_with(|| pairs(regions(map, others).into_iter())))
         };
+        let has_homes = self.has_homes_for_any(map);
         let loss = |&(id, _, size): &(ServerId, _, u64)| {
-            (self.homeless_bytes(&[id], map), left(id, size), size)
+            (if has_homes { 0 } else { self.homeless_bytes(&[id], map) }, left(id, size), size)
         };
         self.usable(map).max_by_key(loss).map(|(id, ..)| id)
     }
@@ -272,6 +301,68 @@ impl Pool {
             deep,
             last,
             surplus,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::BUCKET_BYTES;
+    use hotshard_format::ids::{Epoch, MapVersion};
+    use hotshard_map::{Berth, Extent, Placement, Server, Shard};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Servers with a domain and so many buckets free, and tables with a size and two servers.
+    fn pool_of(servers: &[(u16, u64)], tables: &[(u32, [usize; 2])]) -> (Pool, Map) {
+        let (mut pool, mut map) = (Pool::default(), Map::default());
+        for (id, &(domain, free)) in (0..).map(ServerId).zip(servers) {
+            let (address, incarnation, draining, swept) = Default::default();
+            let berth = Berth { domain: Some(Domain(ServerId(domain.into()))), ..Berth::default() };
+            let (region_bytes, up) = (FIRST_EXTENT + free * BUCKET_BYTES, true);
+            let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
+            map.servers.insert(id, row);
+            pool.add(id, region_bytes, 4096, MapVersion(0));
+        }
+        for &(buckets, homes) in tables {
+            let home = |nth| Extent { server: ServerId((nth % servers.len()) as _), offset: 0 };
+            let (draft, retabled, handed_over, start, steward) = Default::default();
+            let (placement, epoch) = (Placement { steward, owned: true }, Epoch(1));
+            let tables = Tables::new(MapVersion(0), buckets, homes.map(home));
+            map.shards.push(Shard {
+                placement,
+                epoch,
+                tables,
+                draft,
+                retabled,
+                handed_over,
+                start,
+            });
+        }
+        (pool, map)
+    }
+
+    #[test]
+    fn the_largest_of_many_servers_is_found_without_packing_any_table() {
+        for racks in [2, 3, 160] {
+            let servers = Vec::from_iter((0..160).map(|nth| (nth % racks, 1000)));
+            let tables = Vec::from_iter((0..1024).map(|nth| (100, [nth, nth + 1])));
+            let (pool, map) = pool_of(&servers, &tables);
+            assert!(pool.has_homes_for_any(&map), "{racks}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn no_table_is_homeless_where_all_are_said_to_have_homes(
+            servers in vec((0..5u16, 0..40u64), 2..9),
+            tables in vec((1..12u32, [0..9usize, 0..9usize]), 1..12),
+        ) {
+            let (pool, map) = pool_of(&servers, &tables);
+            let mut homeless = map.servers.keys().map(|id| pool.homeless_bytes(&[*id], &map));
+            prop_assert!(!pool.has_homes_for_any(&map) || homeless.all(|bytes| bytes == 0));
         }
     }
 }

@@ -41,6 +41,7 @@ const BATCH: usize = 64;
 /// since a member whose renewal is still waiting would seem silent.
 const MESSAGES: usize = 1 << 16;
 const MAX_PROBES: usize = 256;
+const LONG_POLL: Duration = Duration::from_millis(1);
 /// How many nodes are asked for the era at a time, and how often.
 const ERA_READERS: usize = 4;
 const ERA_PERIOD: Duration = Duration::from_millis(200);
@@ -177,11 +178,18 @@ impl Desk {
             let doubt = era::doubt(&self.shared, now.moment);
             outputs.drain(..).for_each(|output| self.carry_out(output, doubt));
             self.refresh_status(MONITOR_STATUS, now);
+            // A desk that always finds work would otherwise never let its proposals and probes run.
+            if clock::now().moment - now.moment >= LONG_POLL {
+                tokio::task::yield_now().await;
+            }
             tokio::select! {
                 _ = events.recv_many(&mut event_batch, BATCH) => {}
                 _ = messages.recv_many(&mut message_batch, MESSAGES) => {}
-                Some(Ok((probe, result))) = self.probes.join_next() => {
-                    self.control.probed(probe, result, clock::now());
+                Some(first) = self.probes.join_next() => {
+                    let others = std::iter::from_fn(|| self.probes.try_join_next());
+                    for (probe, result) in std::iter::once(first).chain(others).flatten() {
+                        self.control.probed(probe, result, clock::now());
+                    }
                 }
                 () = sleep((due - now.moment).min(MONITOR_STATUS)) => {}
             }
