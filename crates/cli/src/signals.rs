@@ -1,4 +1,4 @@
-//! The requests to stop, and to read credentials again.
+//! The request to stop.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -57,22 +57,6 @@ impl Stop {
         while !self.is_requested() && !ended() {
             thread::sleep(POLL);
         }
-    }
-}
-
-/// Turns SIGHUP into a request to read credentials again.
-pub struct Reload(Arc<AtomicBool>);
-
-impl Reload {
-    pub fn on_hangup() -> Result<Self> {
-        let requested = Arc::new(AtomicBool::new(false));
-        flag::register(SIGHUP, requested.clone())?;
-        Ok(Self(requested))
-    }
-
-    /// Whether a request has come since the last call.
-    pub fn take(&self) -> bool {
-        self.0.swap(false, Ordering::Relaxed)
     }
 }
 

@@ -1,5 +1,6 @@
 //! How a node joins, and why it might not.
 
+use std::cell::LazyCell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::time::Duration;
@@ -22,7 +23,7 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Where this process takes Redis cluster clients, if it does. Other nodes name that to theirs.
     pub redis_address: Option<String>,
-    /// The cluster secret. It is required unless `listen` is on loopback.
+    /// The cluster secret. It is required unless `listen` is on loopback. Keep a clone, to [change](Secret::reload) it.
     pub secret: Option<Secret>,
     /// The most bytes for index, ids, value cache and copies together. The default is 1 GiB.
     pub memory_budget: u64,
@@ -102,21 +103,29 @@ impl Config {
     /// resolved and routed to yet. The first link to one then [shows it](address_facing).
     pub(crate) fn bind(&self) -> Result<(TcpListener, Option<String>), JoinError> {
         let open = |address| hotshard_link::listen(address, self.secret.as_ref());
-        let has_route = || self.coordinators.iter().any(|it| routes_to(it).next().is_some());
-        let (listen, host) = match self.choose(routes_to) {
-            Ok(chosen) => chosen,
-            Err(_) if !has_route() => {
-                // The names may yet lead to either family.
-                let both = (self.listen == Self::ANY_ADDRESS)
-                    .then(|| open((Ipv6Addr::UNSPECIFIED, 0).into()).ok())
-                    .flatten()
-                    .filter(|it| rustix::net::sockopt::ipv6_v6only(it) == Ok(false));
-                return Ok((both.map_or_else(|| open(self.listen), Ok)?, None));
-            }
-            // A name may have begun to resolve just now.
-            Err(_) => self.choose(routes_to)?,
+        // A name that has not resolved may yet lead to either family.
+        let open_both = |listen: SocketAddr| {
+            let both = (self.listen == Self::ANY_ADDRESS)
+                .then(|| open((Ipv6Addr::UNSPECIFIED, listen.port()).into()).ok())
+                .flatten()
+                .filter(|it| rustix::net::sockopt::ipv6_v6only(it) == Ok(false));
+            both.map_or_else(|| open(listen), Ok)
         };
-        let listener = open(listen)?;
+        let names = Vec::from_iter(
+            self.advertise.as_ref().map_or(&self.coordinators[..], std::slice::from_ref),
+        );
+        let routes = LazyCell::new(|| routes_to(&names));
+        let routes_to = |name: &str| {
+            names.iter().position(|it| *it == name).map_or(Vec::new(), |nth| routes[nth].clone())
+        };
+        let has_route = || routes.iter().any(|routes| !routes.is_empty());
+        let (listen, host) = match self.choose(routes_to) {
+            Err(_) if !has_route() => return Ok((open_both(self.listen)?, None)),
+            chosen => chosen?,
+        };
+        let is_unsure =
+            self.advertise.is_some() && self.listen == Self::ANY_ADDRESS && !has_route();
+        let listener = if is_unsure { open_both(listen) } else { open(listen) }?;
         let bound = listener.local_addr()?;
         let address = match (&self.advertise, host) {
             (Some(given), _) => given.clone(),

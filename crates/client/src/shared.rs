@@ -56,6 +56,7 @@ pub(crate) struct Orders {
     pub leave: bool,
     pub stop: bool,
     pub show_map: bool,
+    pub certificate_expires: Option<i64>,
 }
 
 impl Shared {
@@ -130,6 +131,7 @@ impl Shared {
     /// For the member's engine.
     pub fn take_orders(&self) -> Orders {
         self.orders.take().fold(Orders::default(), |all, one| Orders {
+            certificate_expires: one.certificate_expires.or(all.certificate_expires),
             leave: all.leave || one.leave,
             stop: all.stop || one.stop,
             show_map: all.show_map || one.show_map,

@@ -130,6 +130,12 @@ impl Store {
         self.0.has_secret
     }
 
+    /// Lets the cluster's status show when this process's certificate expires, in seconds since 1970.
+    #[doc(hidden)]
+    pub fn report_certificate_expiry(&self, seconds: i64) {
+        self.shared().order(|orders| orders.certificate_expires = Some(seconds));
+    }
+
     /// The time by which expiry is judged.
     pub fn wall(&self) -> UnixMillis {
         self.shared().mirror.wall(clock::now()).0

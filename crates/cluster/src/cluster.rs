@@ -58,7 +58,9 @@ impl Cluster {
         };
         let folder = Folder::take(&spec.dir)?;
         let mut manifest = Manifest::empty();
-        if spec.setups.values().any(|setup| !setup.host.is_loopback()) {
+        let admin_secret = spec.secured.then(|| spec.dir.join(folder::ADMIN_SECRET));
+        manifest.admin_secret_file = admin_secret.map(folder::write_secret).transpose()?;
+        if spec.secured || spec.setups.values().any(|setup| !setup.host.is_loopback()) {
             manifest.secret_file = Some(folder::write_secret(spec.dir.join(folder::SECRET))?);
             manifest.password_file = Some(folder::write_secret(spec.dir.join(folder::PASSWORD))?);
         }

@@ -14,6 +14,7 @@ use crate::spec::COORDINATORS;
 /// Locked while a cluster runs. Afterwards it shows that the files beside it are a cluster's.
 const LOCK: &str = "cluster.lock";
 pub(crate) const SECRET: &str = "cluster.secret";
+pub(crate) const ADMIN_SECRET: &str = "cluster.admin-secret";
 pub(crate) const PASSWORD: &str = "cluster.password";
 
 /// A folder that no other cluster can take while this exists.
@@ -29,7 +30,8 @@ impl Folder {
         let action = format!("prepare {}", dir.display());
         fs::create_dir_all(dir).during(&action)?;
         let state = (0..COORDINATORS).map(|index| format!("{}-{index}", Role::Coordinator));
-        let state = state.chain([manifest::FILE, SECRET, PASSWORD].map(str::to_owned));
+        let state =
+            state.chain([manifest::FILE, SECRET, ADMIN_SECRET, PASSWORD].map(str::to_owned));
         let state: Vec<_> = state.map(|name| dir.join(name)).filter(|path| path.exists()).collect();
         if let Some(path) = state.first().filter(|_| !dir.join(LOCK).exists()) {
             return Err(Error::Foreign(path.clone()));

@@ -19,6 +19,13 @@ pub(crate) struct Layout {
 struct Line(Vec<String>);
 
 impl Line {
+    fn admin_secret(&mut self, manifest: &Manifest) -> &mut Self {
+        self.optional(
+            "--admin-secret-file",
+            manifest.admin_secret_file.as_deref().map(Path::display),
+        )
+    }
+
     fn flag(&mut self, name: &str, value: impl ToString) -> &mut Self {
         self.0.extend([name.to_owned(), value.to_string()]);
         self
@@ -96,7 +103,9 @@ impl Layout {
 
     /// A `hotshard` subcommand with the flags that lead it to this cluster.
     pub fn subcommand(&self, name: &str, manifest: &Manifest) -> Vec<String> {
-        self.line(name, true, manifest).0
+        let mut line = self.line(name, true, manifest);
+        line.admin_secret(manifest);
+        line.0
     }
 
     fn line(&self, name: &str, with_coordinators: bool, manifest: &Manifest) -> Line {
@@ -122,7 +131,8 @@ impl Layout {
             Role::Coordinator => {
                 let guarded = spec.ledger.iter().filter(|_| spec.guards_ledger);
                 line.0.extend(guarded.map(|it| format!("--ledger-prefix={it}")));
-                line.flag("--id", process.index)
+                line.admin_secret(manifest)
+                    .flag("--id", process.index)
                     .optional("--data", process.data.as_deref().map(Path::display))
                     .flag("--memory-servers", self.addresses(Role::MemoryServer).join(","))
                     .flag("--nodes", spec.nodes)

@@ -70,17 +70,26 @@ impl Process {
 pub struct Manifest {
     version: u32,
     pub processes: Vec<Process>,
-    /// The file with the cluster secret. Only a cluster beyond loopback has one.
+    /// The file with the cluster secret. Only a cluster that is secured or beyond loopback has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret_file: Option<PathBuf>,
-    /// The file with the Redis password. Only a cluster beyond loopback has one.
+    /// The file with the admin secret. Only a secured cluster has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_secret_file: Option<PathBuf>,
+    /// The file with the Redis password, if there is a secret.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub password_file: Option<PathBuf>,
 }
 
 impl Manifest {
     pub(crate) fn empty() -> Self {
-        Self { version: VERSION, processes: Vec::new(), secret_file: None, password_file: None }
+        Self {
+            version: VERSION,
+            processes: Vec::new(),
+            secret_file: None,
+            admin_secret_file: None,
+            password_file: None,
+        }
     }
 
     /// Reads `dir/cluster.json`.

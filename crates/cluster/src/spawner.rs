@@ -56,7 +56,11 @@ impl Spawner {
 pub(crate) fn command(line: &[String]) -> io::Result<Command> {
     let (program, arguments) = line.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let mut command = Command::new(program);
-    command.args(arguments).env_remove("HOTSHARD_SECRET").env_remove("HOTSHARD_REDIS_PASSWORD");
+    command
+        .args(arguments)
+        .env_remove("HOTSHARD_SECRET")
+        .env_remove("HOTSHARD_ADMIN_SECRET")
+        .env_remove("HOTSHARD_REDIS_PASSWORD");
     Ok(command)
 }
 

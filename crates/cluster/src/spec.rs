@@ -83,6 +83,8 @@ pub struct Spec {
     pub ledger: Vec<String>,
     /// Whether the coordinators are told those prefixes. Those of 0.5.1 and earlier have no flag for that.
     pub guards_ledger: bool,
+    /// It gets a secret and a Redis password even on loopback, and an admin secret.
+    pub secured: bool,
     /// Appended to the command of every process of a role.
     pub flags: BTreeMap<Role, Vec<String>>,
     /// By role and index. It may name processes that are added later.
@@ -110,6 +112,7 @@ impl Spec {
             expected_keys: None,
             ledger: Vec::new(),
             guards_ledger: true,
+            secured: false,
             flags: BTreeMap::new(),
             setups: BTreeMap::new(),
             node_command: None,

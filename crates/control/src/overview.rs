@@ -133,6 +133,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
             incarnation: id,
             address: member.applicant.address.clone(),
             release: report.release,
+            certificate_expires: report.certificate_expires,
             rack: member.rack,
             state: member.state,
             alive,

@@ -110,6 +110,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Only the leader knows it, once the process has answered.
     pub release: Option<Release>,
+    /// When the certificate of its Redis port expires, in seconds since 1970.
+    pub certificate_expires: Option<i64>,
     pub rack: Option<Rack>,
     pub state: MemberState,
     pub alive: bool,

@@ -19,6 +19,8 @@ pub struct Config {
     /// The folder for the log and the snapshot. It is created if it is missing.
     pub data: PathBuf,
     pub secret: Option<Secret>,
+    /// If there is one, requests that can destroy data need it too.
+    pub admin_secret: Option<Secret>,
     /// The operator's word that `data` is just as this coordinator left it, so that it need not
     /// wait for the others. Vouching for an older copy can lose the map's newest changes.
     pub vouch: bool,

@@ -120,6 +120,15 @@ impl Connection {
         self.stream.peer_addr()
     }
 
+    /// The dialer's proof of a further secret, for this link.
+    pub fn prove(&self, secret: &Secret) -> Vec<u8> {
+        self.codec.lock().prove(secret)
+    }
+
+    pub fn is_proof(&self, secret: &Secret, proof: &[u8]) -> bool {
+        self.codec.lock().is_proof(secret, proof)
+    }
+
     pub fn detach(self) -> io::Result<Detached> {
         Ok(Detached(self.stream.into_std()?, self.codec))
     }

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hotshard_link::routes_to;
+use hotshard_link::route_to;
 use hotshard_wire::Role;
 
 use crate::connection::{Connection, within};
@@ -32,8 +32,7 @@ fn outward(shared: &Shared, socket: SocketAddr) -> Option<SocketAddr> {
         return None;
     }
     let others = shared.roster.others().into_iter().filter_map(|peer| peer.socket);
-    let (own, _) =
-        others.flat_map(|it| routes_to(&it.to_string())).find(|it| !it.0.is_loopback())?;
+    let (own, _) = others.filter_map(route_to).find(|it| !it.0.is_loopback())?;
     Some((own, socket.port()).into())
 }
 

@@ -105,6 +105,7 @@ async fn serve(
     let seat = Seat::at(listener.local_addr()?);
     let shared = Arc::new(Shared {
         secret: config.secret.clone(),
+        admin_secret: config.admin_secret.clone(),
         predecessor: stamps::succeed(seat, roster.run, &config.data)?,
         roster,
         seat,

@@ -20,6 +20,7 @@ use crate::{Monitor, era};
 
 pub struct Shared {
     pub secret: Option<Secret>,
+    pub admin_secret: Option<Secret>,
     pub roster: Roster,
     pub seat: Seat,
     /// The run that had the seat last, if the host shows that.

@@ -145,7 +145,13 @@ impl Handshake {
             return Ok(());
         }
         self.transcript = Transcript::of_hellos(&own, body);
-        self.key = self.secret.as_ref().map_or_else(Key::none, Secret::signer);
+        match (&self.secret, self.local.protection) {
+            (Some(it), Protection::Plain) => {
+                self.key = it.signer_for_plain(self.remote.incarnation)
+            }
+            (Some(secret), _) => self.key = secret.signer(),
+            (None, _) => {}
+        }
         if self.lacks_keys() {
             put_frame(self.key.prove(self.side, &self.transcript).as_ref(), out);
             self.awaited = Step::Tls(Exchange::start(self.side, out));
@@ -172,8 +178,10 @@ impl Handshake {
             Some(secret) => secret.keys().iter().find(|key| fits(key)).cloned(),
             None => Some(Key::none()).filter(fits),
         };
-        if key.is_none() && self.side == Side::Acceptor {
-            put_frame(&[], out);
+        match (&key, self.side, &self.secret) {
+            (None, Side::Acceptor, _) => put_frame(&[], out),
+            (None, Side::Dialer, Some(secret)) => secret.note_refusal(self.remote.incarnation),
+            _ => {}
         }
         (self.key, self.their_proof) = (key.ok_or(Error::WrongSecret)?, body.into());
         self.awaited = match self.lacks_keys() {

@@ -32,7 +32,7 @@ pub use listen::{Exposed, ListenError, check_exposure, listen};
 pub use load::Load;
 pub use names::resolve;
 pub use poller::{Poller, Ready};
-pub use reach::{Unreachable, check_reach, host_of, is_host_only, routes_to};
+pub use reach::{Unreachable, check_reach, host_of, is_host_only, route_to, routes_to};
 pub use secret::{Secret, SecretError, random};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;

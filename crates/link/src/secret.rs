@@ -1,15 +1,18 @@
 //! The secret that all processes of a cluster share, and the proofs of it.
 
+use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use std::{env, fmt, fs, io};
 
 use aws_lc_rs::hmac;
 use hotshard_wire::handshake::Side;
 
 pub(crate) const PROOF_BYTES: usize = 32;
+/// Past this many servers that have refused a proof, all are forgotten.
+const MOST_REFUSERS: usize = 4096;
 
 /// The cluster secret, or during a change of it several. The first signs, and any is accepted.
 ///
@@ -26,6 +29,8 @@ struct Shared {
     /// Rises after each change of `keys`.
     edition: AtomicU64,
     file: Option<PathBuf>,
+    /// How often each memory server with plain links has refused a proof, by its incarnation.
+    refusals: Mutex<BTreeMap<u64, usize>>,
 }
 
 /// Why a secret could not be loaded.
@@ -76,8 +81,14 @@ impl Secret {
 
     fn of(keys: Arc<[Key]>, file: Option<PathBuf>) -> Self {
         crate::tls::prepare();
-        let shared = Arc::new(Shared { keys: keys.into(), edition: 0.into(), file });
+        let (edition, refusals) = Default::default();
+        let shared = Arc::new(Shared { keys: keys.into(), edition, file, refusals });
         Self { shared, allows_plain: false }
+    }
+
+    /// The file that it came from.
+    pub fn file(&self) -> Option<&Path> {
+        self.shared.file.as_deref()
     }
 
     /// Reads its file again, if it came from one. After an error, nothing has changed.
@@ -96,8 +107,13 @@ impl Secret {
     }
 
     fn install(&self, keys: Arc<[Key]>) {
-        *self.shared.keys.write().unwrap_or_else(PoisonError::into_inner) = keys;
-        self.shared.edition.fetch_add(1, Ordering::Release);
+        let mut held = self.shared.keys.write().unwrap_or_else(PoisonError::into_inner);
+        let mark = |key: &Key| key.prove(Side::Dialer, &Transcript::default());
+        if !held.iter().map(mark).eq(keys.iter().map(mark)) {
+            *held = keys;
+            self.refusals().clear();
+            self.shared.edition.fetch_add(1, Ordering::Release);
+        }
     }
 
     /// For a memory server, whose links are then proved but not encrypted.
@@ -123,6 +139,24 @@ impl Secret {
         self.keys()[0].clone()
     }
 
+    /// A memory server of 0.5.0 knows one secret, and cannot learn another. So each is tried in turn.
+    pub(crate) fn signer_for_plain(&self, server: u64) -> Key {
+        let (keys, refusals) = (self.keys(), self.refusals().get(&server).copied());
+        keys[refusals.unwrap_or(0) % keys.len()].clone()
+    }
+
+    pub(crate) fn note_refusal(&self, server: u64) {
+        let mut refusals = self.refusals();
+        if refusals.len() == MOST_REFUSERS {
+            refusals.clear();
+        }
+        *refusals.entry(server).or_default() += 1;
+    }
+
+    fn refusals(&self) -> MutexGuard<'_, BTreeMap<u64, usize>> {
+        self.shared.refusals.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(crate) fn accepts(&self, prover: Side, transcript: &Transcript, proof: &[u8]) -> bool {
         self.keys().iter().any(|key| key.verify(prover, transcript, proof))
     }
@@ -137,10 +171,13 @@ impl fmt::Debug for Secret {
 fn keys_in(path: &Path) -> Result<Arc<[Key]>, SecretError> {
     let unreadable = |error| SecretError::Unreadable { path: path.into(), error };
     let bytes = fs::read(path).map_err(unreadable)?;
-    match str::from_utf8(&bytes) {
-        Ok(text) => keys_of(text.lines().filter(|line| !line.trim_ascii().is_empty())),
-        Err(_) => keys_of([bytes]),
+    let Ok(text) = str::from_utf8(&bytes) else { return keys_of([bytes]) };
+    let mut keys = keys_of(text.lines().filter(|line| !line.trim_ascii().is_empty()))?.to_vec();
+    // To a memory server of 0.5.0, all of the file is one secret.
+    if keys.len() > 1 {
+        keys.insert(1, Key::new(bytes.trim_ascii()));
     }
+    Ok(keys.into())
 }
 
 fn keys_of(secrets: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Arc<[Key]>, SecretError> {

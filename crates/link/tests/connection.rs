@@ -130,6 +130,22 @@ fn the_dialers_first_secret_signs_and_the_acceptor_takes_any() {
 }
 
 #[test]
+fn a_server_of_0_5_0_is_reached_whatever_it_has_made_of_a_file_with_several_lines() {
+    let (file, lines) =
+        (tempfile::NamedTempFile::new().unwrap(), ["a", "b"].map(|it| it.repeat(16)));
+    std::fs::write(&file, lines.join("\n") + "\n").unwrap();
+    for (known, refusals) in [(&lines[0], 0), (&lines.join("\n"), 1), (&lines[1], 2)] {
+        let server = Secret::new(known).unwrap().with_plain_links(true);
+        let secrets = [server, Secret::from_file(&file).unwrap()];
+        for attempt in 0..5 {
+            let mut pair = Pair::of(&secrets);
+            pair.run_until(|ends| ends[1].remote.is_some() || ends[1].error.is_some());
+            assert_eq!(pair.ends[1].remote.is_some() && pair.carries(1), attempt >= refusals);
+        }
+    }
+}
+
+#[test]
 fn an_encrypted_link_outlives_a_rotation() {
     let secrets = secrets(["a", "a"], false);
     let mut pair = Pair::of(&secrets).establish();

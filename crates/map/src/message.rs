@@ -204,6 +204,8 @@ pub struct Report {
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
     pub release: Option<hotshard_wire::Release>,
+    /// When the certificate of its Redis port expires, in seconds since 1970.
+    pub certificate_expires: Option<i64>,
 }
 
 impl Report {

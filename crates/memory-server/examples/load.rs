@@ -2,6 +2,7 @@
 //!
 //! `load mix NODES:MICROS:TIMES...`: each of so many nodes sends a frame every MICROS. Together they
 //! offer TIMES a server's share of 25M lookups and 3M updates a second. The server has the last CPU.
+//! `load storm NODES:MICROS:TIMES...`: the same, while other nodes connect and leave as fast as they can.
 //! With `HOTSHARD_SECRET` set, its links are encrypted.
 //! `load delay`: the round trip of one small read at several injected delays.
 
@@ -33,6 +34,9 @@ const MEASURED: Range<u64> = 300_000_000..1_800_000_000;
 /// A node that has so many frames unanswered leaves the next one out.
 const MOST_UNANSWERED: usize = 8;
 
+/// How many handshakes a storm has under way. It takes a sixth CPU.
+const STORMERS: usize = 64;
+
 /// A server's share, in each second.
 const SLOT_READS: f64 = 2e6;
 const RECORD_READS: f64 = 1.4e6;
@@ -49,17 +53,30 @@ struct Trial {
 fn main() -> Result<(), Box<dyn Error>> {
     let mut args = std::env::args().skip(1);
     match args.next().as_deref() {
-        Some("mix") => {
+        Some(mode @ ("mix" | "storm")) => {
             let allowed = sched_getaffinity(None)?;
             let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
             let [others @ .., last] = &cpus[..] else { unreachable!("this thread has a CPU") };
             pin(*last)?;
             let server = start(REGION, Duration::from_micros(10), Secret::from_env()?)?;
-            let others = &cpus[..others.len().clamp(1, 4)];
+            let (others, rest) = cpus.split_at(others.len().clamp(1, 4));
+            let spare = rest.iter().filter(|cpu| mode == "storm" && *cpu != last);
+            for (nth, &cpu) in spare.cycle().take(STORMERS).enumerate() {
+                let (address, secret) = (server.address(), Secret::from_env()?);
+                let connect =
+                    move || Client::connect(address, node(1000 + nth as u64), secret.as_ref());
+                thread::spawn(move || {
+                    pin(cpu).map(|()| {
+                        loop {
+                            drop(connect())
+                        }
+                    })
+                });
+            }
             args.try_for_each(|trial| mix(&server, others, &trial))
         }
         Some("delay") => [0, 10, 100, 1000].into_iter().try_for_each(round_trip),
-        _ => Err("usage: load mix NODES:MICROS:TIMES... | load delay".into()),
+        _ => Err("usage: load mix|storm NODES:MICROS:TIMES... | load delay".into()),
     }
 }
 

@@ -231,6 +231,12 @@ pub struct Shape {
     /// Have a ledger follow the budgets, on a core of its own if there are enough
     #[arg(long)]
     pub ledger: bool,
+    /// Give the cluster a secret, so that its links are encrypted. With --network it always has one
+    #[arg(long)]
+    pub secret: bool,
+    /// Leave the memory servers' links unencrypted all the same
+    #[arg(long)]
+    pub plain_pool_links: bool,
     /// Size of a log segment
     #[arg(long, value_name = "SIZE", default_value = "4MiB", value_parser = units::bytes)]
     pub segment_size: u64,

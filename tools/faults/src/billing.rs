@@ -83,7 +83,7 @@ impl Client {
 
     fn connect(&self) -> Result<Connection> {
         let (nodes, timeout) = (&self.site.nodes, Duration::from_secs(3));
-        let login = self.site.password.as_ref().map(|it| format!(":{it}@")).unwrap_or_default();
+        let login = self.site.password().map(|it| format!(":{it}@")).unwrap_or_default();
         let client =
             redis::Client::open(format!("redis://{login}{}", nodes[self.node % nodes.len()]))?;
         let connection = client.get_connection_with_timeout(timeout)?;

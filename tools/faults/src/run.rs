@@ -21,6 +21,7 @@ use crate::figures::{Figures, Timeline};
 use crate::host::Watch;
 use crate::scenario::{KnownIssue, Limit, Scenario};
 use crate::script::Script;
+use crate::stage::credentials::FIRST_PASSWORD;
 use crate::stage::{Monitor, Stage};
 
 const NONE: Limit = Limit { min: None, max: Some(0.0) };
@@ -138,6 +139,7 @@ impl Run {
         let manifest = stage.cluster.manifest();
         let nodes = manifest.processes.iter().filter_map(|process| process.redis).collect();
         let password = manifest.password_file.as_deref().map(read_password).transpose()?;
+        let password = scenario.cluster.secured.then(|| FIRST_PASSWORD.to_owned()).or(password);
         let site = self.site(nodes, password, scenario.load.clone());
         let monitor = Monitor::start(&stage.cluster, site.clone());
         let mut script = Script::new(stage, site.clone(), self.seed);

@@ -72,6 +72,8 @@ pub struct Shape {
     /// A ledger follows budgets that more clients spend from, and the run [ends in a power cut](crate::billing).
     /// It takes a C compiler.
     pub ledger: bool,
+    /// It has secrets and users even on loopback, so that they can be changed.
+    pub secured: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
 }
 
@@ -90,6 +92,7 @@ impl Default for Shape {
             namespaces: false,
             slow_disks: false,
             ledger: false,
+            secured: false,
             flags: BTreeMap::new(),
         }
     }
@@ -159,6 +162,8 @@ pub enum Step {
     SaveDisk(Targets),
     RestoreDisk(Targets),
     WipeDisk(Targets),
+    /// Replaces the secrets and the Redis password in every process.
+    Rotate,
     /// Heals the network, resumes what is paused and restarts what is dead.
     Mend,
     /// Waits until every process is back and repair is done.

@@ -11,7 +11,7 @@ use hotshard_cluster::Role;
 use crate::clients::{self, Clients, Kind, Log, Mix, Recorder, Site};
 use crate::figures::{Figures, Impairment, Timeline};
 use crate::scenario::{Step, Targets};
-use crate::stage::{Footprints, Harm, Id, Stage, ledger_lag_ms, name};
+use crate::stage::{Footprints, Harm, Id, Stage, credentials, ledger_lag_ms, name};
 
 /// Hellos, pings and renewals are shorter.
 const SHORT_PACKET: u16 = 576;
@@ -109,6 +109,12 @@ impl Script {
             Step::SaveDisk(targets) => self.on_disks(targets, "saved", Stage::save_disk),
             Step::RestoreDisk(targets) => self.on_disks(targets, "restored", Stage::restore_disk),
             Step::WipeDisk(targets) => self.on_disks(targets, "wiped", Stage::wipe_disk),
+            Step::Rotate => {
+                self.note("changing the credentials".to_owned());
+                let (cluster, password) = (&mut self.stage.cluster, self.site.password());
+                let move_clients = |new: &str| self.site.set_password(new);
+                credentials::rotate(cluster, &password.unwrap_or_default(), move_clients)
+            }
             Step::Mend => self.mend(),
             Step::Settle => self.settle(),
             Step::Burst { kind, group, ms } => {

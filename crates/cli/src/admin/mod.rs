@@ -6,7 +6,10 @@ pub mod members;
 pub mod status;
 pub mod upgrade;
 
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Context, Result};
 use clap::ArgAction;
@@ -16,8 +19,11 @@ use hotshard_coordinator::admin::Client;
 
 use crate::up::DEFAULT_DIR;
 
+/// How often a command that runs for long reads its secrets' files again.
+const FOLLOW: Duration = Duration::from_millis(200);
+
 /// Which cluster a command is for.
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Target {
     /// The folder of a cluster that `hotshard up` started [default: hotshard-local]
     #[arg(long)]
@@ -29,23 +35,44 @@ pub struct Target {
     /// The file with the cluster secret [default: $HOTSHARD_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+    /// The file with the admin secret, for commands that can destroy data [default: $HOTSHARD_ADMIN_SECRET]
+    #[arg(long, value_name = "FILE")]
+    pub admin_secret_file: Option<PathBuf>,
 }
 
 /// The way into a cluster.
 pub struct Access {
     pub coordinators: Vec<String>,
     pub secret: Option<Secret>,
+    admin_secret: Option<Secret>,
     /// Known only for a local cluster.
     pub processes: Vec<Process>,
 }
 
 impl Target {
+    /// The secrets follow their files, since to a command SIGHUP means that its terminal has closed.
     pub fn access(&self) -> Result<Access> {
+        let access = self.find()?;
+        let secrets = access.secret.iter().chain(&access.admin_secret).cloned();
+        for secret in secrets.filter(|it| it.file().is_some_and(Path::is_file)) {
+            thread::Builder::new().name("hotshard-reload".into()).spawn(move || {
+                loop {
+                    thread::sleep(FOLLOW);
+                    // The file may be half written.
+                    _ = secret.reload();
+                }
+            })?;
+        }
+        Ok(access)
+    }
+
+    pub fn find(&self) -> Result<Access> {
         if self.dir.is_none() && !self.coordinators.is_empty() {
             let secret = Secret::load(self.secret_file.as_deref())?;
             return Ok(Access {
                 coordinators: self.coordinators.clone(),
                 secret,
+                admin_secret: load_admin_secret(self.admin_secret_file.as_deref())?,
                 processes: Vec::new(),
             });
         }
@@ -53,13 +80,25 @@ impl Target {
             .context("no cluster found; run `hotshard up`, or give --dir or --coordinators")?;
         let secret_file = self.secret_file.as_ref().or(manifest.secret_file.as_ref());
         let secret = secret_file.map(Secret::from_file).transpose()?;
-        Ok(Access { coordinators: manifest.coordinators(), secret, processes: manifest.processes })
+        let admin_file = self.admin_secret_file.as_ref().or(manifest.admin_secret_file.as_ref());
+        let admin_secret = load_admin_secret(admin_file.map(PathBuf::as_path))?;
+        let coordinators = manifest.coordinators();
+        Ok(Access { coordinators, secret, admin_secret, processes: manifest.processes })
     }
+}
+
+pub fn load_admin_secret(file: Option<&Path>) -> Result<Option<Secret>> {
+    let from_env = || env::var_os("HOTSHARD_ADMIN_SECRET").map(|it| Secret::new(it.as_bytes()));
+    file.map(Secret::from_file)
+        .or_else(from_env)
+        .transpose()
+        .context("the admin secret is unusable")
 }
 
 impl Access {
     pub fn client(&self) -> Client {
         Client::new(self.coordinators.clone(), self.secret.clone())
+            .with_admin_secret(self.admin_secret.clone())
     }
 
     /// What to call the process at `address`: its name in a local cluster, or else the address.

@@ -188,6 +188,7 @@ mod tests {
             incarnation: Incarnation(1),
             address: String::new(),
             release: None,
+            certificate_expires: None,
             rack: None,
             state: MemberState::Active,
             alive,

@@ -11,6 +11,7 @@ use hotshard_client::{Config, Tuning};
 use hotshard_ledger::{Ledger, Present, Retention, Selection};
 
 use super::{Common, Process, ports};
+use crate::admin::Target;
 use crate::settings;
 
 #[derive(clap::Args)]
@@ -49,10 +50,11 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> Result<()> {
     let (dir, secret_file) = (args.dir, args.common.secret_file.clone());
-    let access =
-        crate::admin::Target { dir, coordinators: args.coordinators, secret_file }.access()?;
+    let target = Target { dir, coordinators: args.coordinators, secret_file, ..Target::default() };
+    let access = target.find()?;
     let listen = args.listen.unwrap_or(Config::ANY_ADDRESS);
     let mut process = Process::start(&args.common)?;
+    process.secret.clone_from(&access.secret);
     ports::wait_until_free(listen, &process.stop);
     // A limit on the size of files then gives an error, as a full disk does.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, process.stop.flag())?;
@@ -71,7 +73,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let retention = Retention { age: args.retention, bytes: args.retention_size };
     let selection = Selection { prefixes, part: args.part };
     let ledger = Ledger::start(&args.data, selection, retention, config)?;
-    process.serve_metrics(ledger.watch())?;
+    process.attend(ledger.watch(), || ())?;
     tracing::info!(data = %args.data.display(), "ledger started");
     let admin = access.client().with_timeout(Duration::from_secs(1));
     ledger.run(&process.stop.flag(), move || Present::of(&admin.status().ok()?.status))

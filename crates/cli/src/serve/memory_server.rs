@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
     server.leave_on(process.stop.flag());
     let (counters, readiness) = (server.counters(), server.readiness());
-    process.serve_metrics(Measured { counters, readiness, bytes: args.memory })?;
+    process.attend(Measured { counters, readiness, bytes: args.memory }, || ())?;
     tracing::info!(address = %server.address(), bytes = args.memory, "memory server started");
     let serving = thread::Builder::new().name("hotshard-memory".into()).spawn(|| server.run())?;
     serving.join().ok().context("the server's thread panicked")??;

@@ -6,9 +6,11 @@ mod logs;
 pub mod memory_server;
 pub mod node;
 mod ports;
+mod reload;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,14 +22,15 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_appender::non_blocking::ErrorCounter;
 
 use self::logs::{LogFormat, Logs};
-use crate::signals::{Reload, Stop};
+use self::reload::{Reload, Reloads};
+use crate::signals::Stop;
 
 #[derive(clap::Args)]
 pub struct Common {
     /// A TOML file whose keys are these flags. A flag that is typed overrides it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The file with the cluster secret, which is needed beyond loopback [default: $HOTSHARD_SECRET]
+    /// The file with the cluster secret, which is needed beyond loopback. Of several lines the first signs, and any is accepted [default: $HOTSHARD_SECRET]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
     /// The rack or zone that this process runs in. No data has both replicas in one
@@ -52,7 +55,9 @@ pub fn raise_file_limit() {
 struct Process {
     secret: Option<Secret>,
     stop: Stop,
-    reload: Reload,
+    /// Until the process serves.
+    reload: Option<Reload>,
+    admin_secret: Option<Secret>,
     metrics: Option<TcpListener>,
     logs: Logs,
 }
@@ -69,7 +74,7 @@ impl Process {
             TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
         };
         let metrics = common.metrics.map(bind).transpose()?;
-        Ok(Self { secret, stop, reload, metrics, logs })
+        Ok(Self { secret, stop, reload: Some(reload), admin_secret: None, metrics, logs })
     }
 
     /// Where to listen, once that is free. By default, other hosts can connect only if the secret
@@ -82,8 +87,17 @@ impl Process {
         address
     }
 
-    fn serve_metrics(&mut self, role: impl Subject) -> Result<()> {
-        let subject = WithLogs { role, dropped_lines: self.logs.dropped.clone() };
+    /// Serves its metrics, and from now on answers SIGHUP, with `reload_more` after the secrets.
+    fn attend(
+        &mut self,
+        role: impl Subject,
+        reload_more: impl FnMut() + Send + 'static,
+    ) -> Result<()> {
+        let secrets = [("cluster secret", &self.secret), ("admin secret", &self.admin_secret)];
+        let secrets = secrets.into_iter().filter_map(|(name, it)| Some((name, it.clone()?)));
+        let (reload, reloads) = (self.reload.take().expect("it is called once"), Arc::default());
+        reload.start(secrets.collect(), reload_more, Arc::clone(&reloads))?;
+        let subject = WithCommon { role, dropped_lines: self.logs.dropped.clone(), reloads };
         Ok(self.metrics.take().map_or(Ok(()), |port| hotshard_metrics::serve(port, subject))?)
     }
 
@@ -93,12 +107,13 @@ impl Process {
     }
 }
 
-struct WithLogs<S> {
+struct WithCommon<S> {
     role: S,
     dropped_lines: ErrorCounter,
+    reloads: Arc<Reloads>,
 }
 
-impl<S: Subject> Subject for WithLogs<S> {
+impl<S: Subject> Subject for WithCommon<S> {
     fn health(&self) -> Result<(), String> {
         self.role.health()
     }
@@ -110,6 +125,7 @@ impl<S: Subject> Subject for WithLogs<S> {
     fn measure(&self, samples: &mut Samples) {
         let dropped = self.dropped_lines.dropped_lines() as u64;
         samples.counter("log_lines_dropped", "Lines that standard error was too slow for", dropped);
+        self.reloads.measure(samples);
         self.role.measure(samples);
     }
 }

@@ -181,18 +181,22 @@ pub fn run(args: Args) -> Result<()> {
     };
     let store = Store::join(config)?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
-    let redis = Arc::new(Mutex::new(Port { server, ..Port::default() }));
-    process.serve_metrics(Measured { node: store.metrics(), redis: redis.clone() })?;
+    let redis =
+        Arc::new(Mutex::new(Port { server, store: Some(store.clone()), ..Port::default() }));
+    let reload = {
+        let redis = redis.clone();
+        move || {
+            let mut port = redis.lock();
+            port.reload_failed = port.server.as_ref().is_some_and(|it| !args.redis.reload(it));
+            port.report_certificate();
+        }
+    };
+    redis.lock().report_certificate();
+    process.attend(Measured { node: store.metrics(), redis: redis.clone() }, reload)?;
     tracing::info!(address = %store.address(), budget = args.memory, "node started");
 
     let redis_runs = || redis.lock().server.as_ref().is_none_or(Server::is_running);
-    process.stop.wait_unless(|| {
-        if process.reload.take() {
-            let mut port = redis.lock();
-            port.reload_failed = port.server.as_ref().is_some_and(|it| !args.redis.reload(it));
-        }
-        store.wait_left(Duration::ZERO) || !redis_runs()
-    });
+    process.stop.wait_unless(|| store.wait_left(Duration::ZERO) || !redis_runs());
     let failed = store.has_failed() || !redis_runs();
     // Commands that have started get their answers while the node is still a member.
     let port = std::mem::replace(&mut *redis.lock(), Port { stopping: true, ..Port::default() });
@@ -246,8 +250,18 @@ fn persist<Life: PartialEq>(
 #[derive(Default)]
 struct Port {
     server: Option<Server>,
+    store: Option<Store>,
     reload_failed: bool,
     stopping: bool,
+}
+
+impl Port {
+    fn report_certificate(&self) {
+        let expires = self.server.as_ref().and_then(Server::certificate_expires);
+        if let Some((store, seconds)) = self.store.as_ref().zip(expires) {
+            store.report_certificate_expiry(seconds);
+        }
+    }
 }
 
 struct Measured {

@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use hotshard_control::{Progress, Request, Status};
 use hotshard_coordinator::admin::Client;
+use hotshard_coordinator::admin::Error::{NoAdminSecret, WrongAdminSecret};
 use hotshard_format::ids::MapVersion;
 use hotshard_map::RestoreStep;
 
@@ -65,6 +66,11 @@ pub fn persist<T>(ask: impl Fn() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     loop {
         match ask() {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(NoAdminSecret | WrongAdminSecret(_))) =>
+            {
+                return Err(error);
+            }
             Err(_) if began.elapsed() < PATIENCE => thread::sleep(PAUSE),
             result => return result.context("cannot learn whether data was lost"),
         }

@@ -23,6 +23,7 @@ mod regions;
 mod rolling;
 mod room;
 mod scanning;
+mod security;
 mod settings;
 mod stopping;
 mod support;

@@ -31,7 +31,12 @@ pub fn hotshard(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Comma
     let_children_hear_hangups();
     let mut command = Command::new(PROGRAM);
     command.args(arguments);
-    for variable in ["HOTSHARD_SECRET", "HOTSHARD_REDIS_PASSWORD", "HOTSHARD_COORDINATORS"] {
+    for variable in [
+        "HOTSHARD_SECRET",
+        "HOTSHARD_ADMIN_SECRET",
+        "HOTSHARD_REDIS_PASSWORD",
+        "HOTSHARD_COORDINATORS",
+    ] {
         command.env_remove(variable);
     }
     command

@@ -34,6 +34,12 @@ pub enum Error {
     TooFewWitnesses(Vec<String>),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(
+        "that needs the coordinators' admin secret, in --admin-secret-file or HOTSHARD_ADMIN_SECRET"
+    )]
+    NoAdminSecret,
+    #[error("coordinator {0} has another admin secret")]
+    WrongAdminSecret(String),
     #[error("{0}")]
     Impossible(String),
     #[error(transparent)]
@@ -46,6 +52,7 @@ pub enum Error {
 pub struct Client {
     coordinators: Vec<String>,
     secret: Option<Secret>,
+    admin_secret: Option<Secret>,
     timeout: Duration,
 }
 
@@ -62,7 +69,12 @@ enum Verdict<T> {
 impl Client {
     /// Connects to nothing yet.
     pub fn new(coordinators: Vec<String>, secret: Option<Secret>) -> Self {
-        Self { coordinators, secret, timeout: DEFAULT_TIMEOUT }
+        Self { coordinators, secret, admin_secret: None, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// For requests that can destroy data.
+    pub fn with_admin_secret(self, admin_secret: Option<Secret>) -> Self {
+        Self { admin_secret, ..self }
     }
 
     /// How long a call goes on without a useful answer. The default is 5 s.
@@ -201,6 +213,12 @@ impl Client {
                     Ok(Answer::NotNow(why)) => why,
                     Ok(Answer::Refused(refusal)) => return Err(refusal.into()),
                     Ok(Answer::Impossible(why)) => return Err(Error::Impossible(why)),
+                    Ok(Answer::Forbidden) if self.admin_secret.is_none() => {
+                        return Err(Error::NoAdminSecret);
+                    }
+                    Ok(Answer::Forbidden) => {
+                        return Err(Error::WrongAdminSecret(self.coordinators[place].clone()));
+                    }
                     Ok(answer) => {
                         match judge(answer) {
                             Verdict::Done(value) => return Ok(value),
@@ -249,7 +267,8 @@ impl Client {
             Some(link) => link,
             None => Connection::dial(address, Role::Admin, Role::Coordinator, secret).await?.0,
         };
-        let answer = link.call(question).await?;
+        let proof = self.admin_secret.as_ref().map(|it| link.prove(it)).unwrap_or_default();
+        let answer = link.call(&(question, proof)).await?;
         Ok((link, answer))
     }
 }

@@ -1,5 +1,5 @@
 //! What an operator can ask of the coordinators. A link carries one question and its answer at a
-//! time.
+//! time. Each question comes with a proof of the admin secret, if the asker has that.
 
 mod client;
 mod clock;
@@ -53,6 +53,27 @@ enum Question {
     CheckedStatus,
 }
 
+impl Question {
+    /// Whether the cluster's secret is enough. Anything else can destroy data, or cannot be undone.
+    fn is_harmless(&self) -> bool {
+        use Request::{AddServer, BeginDrain, ConfirmServers, DrainNode, DrainServer, FinishDrain};
+        match self {
+            Self::Status | Self::CheckedStatus | Self::Place(..) | Self::StepAside(_) => true,
+            Self::Readdress { .. } => false,
+            Self::Request(request) => matches!(
+                request,
+                AddServer(_)
+                    | DrainServer(_)
+                    | BeginDrain(_)
+                    | FinishDrain(_)
+                    | DrainNode(_)
+                    | ConfirmServers { .. }
+                    | Request::LabelServer { .. }
+            ),
+        }
+    }
+}
+
 /// A coordinator that has the cluster's log, and so a say in a replacement.
 #[derive(Serialize, Deserialize)]
 struct Witness {
@@ -73,4 +94,6 @@ enum Answer {
     Impossible(String),
     /// Another coordinator, or this one later, may do better. It says why.
     NotNow(String),
+    /// The question needs the admin secret.
+    Forbidden,
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use hotshard_control::{Progress, Refusal, Request};
+use hotshard_control::{NodeStatus, Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_link::clock;
 use hotshard_map::{MemberState, Placement};
@@ -25,14 +25,25 @@ const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// How long every process gets to be heard for a checked status, and how often that is looked at.
 const MUSTER_LIMIT: Duration = Duration::from_millis(800);
 const MUSTER_POLL: Duration = Duration::from_millis(10);
+/// The status warns of a certificate that has fewer seconds left.
+const CERTIFICATE_NOTICE: i64 = 7 * 86_400;
 const MAY_BE_IN_USE: &str = "the coordinators have yet to check their map against the pool, so they \
     cannot tell what that server holds, or whether earlier coordinators still use it; bring it back \
     within their reach, or if it is off for good start an empty one at its IP address and port";
 
 pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()> {
     loop {
-        let question = within(IDLE_LIMIT, connection.receive()).await?;
-        let answer = answer(shared, question).await?;
+        let (question, proof): (Question, Vec<u8>) =
+            within(IDLE_LIMIT, connection.receive()).await?;
+        let is_admin = |secret| connection.is_proof(secret, &proof);
+        let answer = if question.is_harmless() || shared.admin_secret.as_ref().is_none_or(is_admin)
+        {
+            answer(shared, question).await?
+        } else {
+            let from = connection.peer_address()?;
+            tracing::warn!(%from, "refused a request that came without the admin secret");
+            Answer::Forbidden
+        };
         within(IDLE_LIMIT, connection.send(&answer)).await?;
     }
 }
@@ -133,6 +144,7 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
             health,
         });
     }
+    status.warnings.extend(Vec::from_iter(status.node_list.iter().filter_map(certificate_warning)));
     let doubt = shared.monitor.doubt();
     status.problems.extend(doubt.map(|why| format!("coordinator {id} serves no node: {why}")));
     if doubt.is_none() && !era::may_grant(shared, clock::now().moment) {
@@ -155,6 +167,17 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
     status.problems.extend(more_problems);
     status.healthy &= status.problems.is_empty();
     Ok(Answer::Status(Box::new(status), coordinators, shared.monitor.counters()))
+}
+
+fn certificate_warning(node: &NodeStatus) -> Option<String> {
+    let left = node.certificate_expires? - (clock::now().wall.0 / 1000) as i64;
+    let state = match left {
+        CERTIFICATE_NOTICE.. => return None,
+        ..=0 => "has expired".to_owned(),
+        _ => format!("expires within {} h", left.unsigned_abs().div_ceil(3600)),
+    };
+    let node = node.address.escape_debug();
+    Some(format!("the certificate of node {node} {state}; renew its files and send it SIGHUP"))
 }
 
 async fn place(shared: &Shared, shard: ShardId, placement: Placement) -> io::Result<Answer> {

@@ -38,7 +38,17 @@ impl Launch {
     pub fn config(self) -> Config {
         let Self { id, coordinators, behind, data, vouch, cluster } = self;
         let listen = behind.as_ref().unwrap_or(&coordinators[id as usize]).parse().unwrap();
-        Config { id, coordinators, listen, data, secret: None, vouch, rack: None, cluster }
+        Config {
+            id,
+            coordinators,
+            listen,
+            data,
+            secret: None,
+            admin_secret: None,
+            vouch,
+            rack: None,
+            cluster,
+        }
     }
 
     pub fn spawn(&self) -> Process {

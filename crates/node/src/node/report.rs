@@ -18,6 +18,7 @@ pub struct Reporter {
     busy_reported: Duration,
     /// See [`Node::set_fullness`].
     fullness: f64,
+    certificate_expires: Option<i64>,
     /// When the pool round that was last seen began.
     pool_round: Moment,
     /// The longest pool round in the time of each recent report, the present one first.
@@ -92,6 +93,10 @@ impl Node {
     /// Takes note of the share of the time in which its process has lately had no core to spare.
     pub fn set_fullness(&mut self, share: f64) {
         self.reporter.fullness = share;
+    }
+
+    pub fn set_certificate_expiry(&mut self, seconds: i64) {
+        self.reporter.certificate_expires = Some(seconds);
     }
 
     /// Queues everything for the leader, and returns the renewal to send if one is due.
@@ -175,6 +180,7 @@ impl Node {
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,
             release: Some(hotshard_wire::Release::THIS),
+            certificate_expires: self.reporter.certificate_expires,
             has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys,
             copy_bytes,

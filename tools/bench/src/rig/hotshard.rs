@@ -61,6 +61,8 @@ pub fn spec(
     let stewards = if shape.stewards > 0 { shape.stewards } else { shape.nodes };
     let mut spec = Spec::new(std::env::current_exe()?, dir);
     spec.nodes = (shape.nodes + shape.stewards) as usize;
+    spec.secured = shape.secret;
+    spec.add_flags(Role::MemoryServer, shape.plain_pool_links.then_some("--plain-pool-links"));
     spec.memory_servers = shape.memory_servers as usize;
     spec.shards = shape.shards.or(wishes.shards).unwrap_or(Config::default().shards);
     spec.segment_bytes = shape.segment_size.try_into().context("--segment-size is too large")?;

@@ -10,8 +10,8 @@ mod tangles;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -52,7 +52,7 @@ pub struct Group {
 /// What all clients of a run share, and above all its one clock.
 pub struct Site {
     pub nodes: Vec<SocketAddr>,
-    pub password: Option<String>,
+    password: Mutex<Option<String>>,
     /// Starts every key. No key with it may exist yet.
     pub prefix: String,
     pub workload: Workload,
@@ -76,7 +76,7 @@ impl Site {
         let repeats = Repeats::default();
         Arc::new(Self {
             nodes,
-            password,
+            password: password.into(),
             prefix,
             workload,
             repeats,
@@ -85,6 +85,14 @@ impl Site {
             wall_start,
             next_client,
         })
+    }
+
+    pub fn password(&self) -> Option<String> {
+        self.password.lock().expect("nothing panics under it").clone()
+    }
+
+    pub fn set_password(&self, password: &str) {
+        *self.password.lock().expect("nothing panics under it") = Some(password.to_owned());
     }
 
     /// Nanoseconds since the start.

@@ -103,8 +103,9 @@ impl Recorder {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(SILENCE))?;
         stream.set_write_timeout(Some(SILENCE))?;
-        let mut greeting = cmd(if self.site.password.is_some() { "AUTH" } else { "PING" });
-        stream.write_all(&greeting.arg(&self.site.password).get_packed_command())?;
+        let password = self.site.password();
+        let mut greeting = cmd(if password.is_some() { "AUTH" } else { "PING" });
+        stream.write_all(&greeting.arg(password).get_packed_command())?;
         let mut parser = Parser::new();
         let reply = parser.parse_value(&stream)?;
         ensure!(!matches!(reply, Value::ServerError(_)), "turned away: {reply:?}");

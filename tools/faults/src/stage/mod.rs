@@ -1,6 +1,7 @@
 //! The cluster under test, and what can be done to it.
 
 mod cores;
+pub mod credentials;
 mod filters;
 mod monitor;
 mod power;
@@ -77,6 +78,7 @@ impl Stage {
             shards: shape.shards,
             expected_keys: shape.expected_keys,
             ledger: Vec::from_iter(shape.ledger.then(|| crate::billing::PREFIX.to_owned())),
+            secured: shape.secured,
             flags: shape.flags.clone(),
             ..Spec::new(program, dir)
         };
@@ -85,6 +87,11 @@ impl Stage {
             for (node, route) in (0..spec.nodes).zip(["auto", "owner", "table"].iter().cycle()) {
                 spec.setup(Role::Node, node).flags.push(format!("--route={route}"));
             }
+        }
+        if shape.secured {
+            credentials::write_users(dir, &[credentials::FIRST_PASSWORD])?;
+            let users = credentials::users_file(dir);
+            spec.add_flags(Role::Node, [format!("--acl-file={}", users.display())]);
         }
         if shape.detached_readers {
             spec.add_flags(Role::Node, ["--least-changes=0"]);

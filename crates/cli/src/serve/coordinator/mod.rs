@@ -41,6 +41,9 @@ pub struct Args {
     /// Start without hearing from enough other coordinators. Only if --data is just as this one left it
     #[arg(long)]
     vouch: bool,
+    /// The file with the admin secret, which commands that can destroy data then need [default: $HOTSHARD_ADMIN_SECRET]
+    #[arg(long, value_name = "FILE")]
+    admin_secret_file: Option<PathBuf>,
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
@@ -97,7 +100,14 @@ pub fn run(args: Args) -> Result<()> {
     let port = port.with_context(|| format!("{own:?} is not an address of the form host:port"))?;
     let mut process = Process::start(&args.common)?;
     let listen = process.address(args.listen.or(own.parse().ok()), port);
+    process.admin_secret = crate::admin::load_admin_secret(args.admin_secret_file.as_deref())?;
     if process.secret.is_some() {
+        if process.admin_secret.is_none() {
+            tracing::warn!(
+                "without --admin-secret-file, whoever has the cluster secret may run commands \
+                 that destroy data"
+            );
+        }
         let mut given_out = args.coordinators.iter().chain(&args.memory_servers);
         given_out.try_for_each(|address| check_reach(address, &args.coordinators))?;
     }
@@ -107,12 +117,13 @@ pub fn run(args: Args) -> Result<()> {
         listen,
         data: args.data,
         secret: process.secret.clone(),
+        admin_secret: process.admin_secret.clone(),
         vouch: args.vouch,
         rack: args.common.rack,
         cluster: args.creation.config(args.memory_servers, args.nodes)?,
     };
     let monitor = Monitor::default();
-    process.serve_metrics(Measured(monitor.clone()))?;
+    process.attend(Measured(monitor.clone()), || ())?;
     tracing::info!(id = args.id, %listen, "coordinator started");
     hotshard_coordinator::run(config, monitor, process.stop.requested())?;
     tracing::info!("stopped");
