@@ -163,6 +163,8 @@ pub struct Grant {
     pub clock: Moment,
     /// When it started, which tells it from the processes that had its id before.
     pub started: Moment,
+    /// A node that cannot keep to it may not even be able to read the map.
+    pub cluster_version: crate::ClusterVersion,
 }
 
 /// The planner's wish for a shard, sent to its steward, who reshapes it if the epoch still matches.

@@ -23,7 +23,11 @@ mod regions;
 mod rolling;
 mod room;
 mod scanning;
+<<<<<<< HEAD
 mod security;
+=======
+mod sets;
+>>>>>>> main
 mod settings;
 mod stopping;
 mod support;

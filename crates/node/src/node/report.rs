@@ -118,6 +118,7 @@ impl Node {
                     (ctx.config.address.clone(), ctx.config.index_budget());
                 let applicant = Applicant {
                     nonce: self.nonce,
+                    release: hotshard_wire::Release::THIS,
                     redis_address: ctx.config.redis_address.clone(),
                     address,
                     index_budget,
