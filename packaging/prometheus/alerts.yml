@@ -28,7 +28,7 @@ groups:
           action: Renew its files, and send SIGHUP.
 
       - alert: HotshardReloadFailed
-        expr: hotshard_redis_reload_failed > 0
+        expr: hotshard_redis_reload_failed > 0 or hotshard_secret_reload_failed > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} still uses its old credentials, and would not start with the new ones."

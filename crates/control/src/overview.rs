@@ -132,12 +132,8 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
-<<<<<<< HEAD
-            release: report.release,
             certificate_expires: report.certificate_expires,
-=======
             release: Some(member.applicant.release),
->>>>>>> main
             rack: member.rack,
             state: member.state,
             alive,

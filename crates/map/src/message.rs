@@ -205,7 +205,6 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
-    pub release: Option<hotshard_wire::Release>,
     /// When the certificate of its Redis port expires, in seconds since 1970.
     pub certificate_expires: Option<i64>,
 }

@@ -180,7 +180,6 @@ impl Node {
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,
-            release: Some(hotshard_wire::Release::THIS),
             certificate_expires: self.reporter.certificate_expires,
             has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys,
