@@ -23,11 +23,8 @@ mod regions;
 mod rolling;
 mod room;
 mod scanning;
-<<<<<<< HEAD
 mod security;
-=======
 mod sets;
->>>>>>> main
 mod settings;
 mod stopping;
 mod support;
