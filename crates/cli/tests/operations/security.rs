@@ -113,6 +113,7 @@ fn with_certificate(year: i32) -> (Local, Arc<ClientConfig>) {
     let mut trust = None;
     let local = Local::with(|spec| {
         (spec.secured, trust) = (true, Some(issue(&spec.dir, year)));
+        spec.ledger = vec!["counter:".to_owned()];
         let flag = |name| format!("--tls-{name}={}", spec.dir.join(name).display());
         spec.setup(Role::Node, 0).flags = ["certificate", "key"].map(flag).into();
     });
@@ -177,6 +178,9 @@ fn every_credential_changes_under_load_and_the_old_ones_then_open_nothing() {
     assert!(left_behind.get("stolen").wait().is_err());
     done.store(true, Relaxed);
     load.join().unwrap();
+    for process in &manifest.processes {
+        eventually("it serves", || http_get(process.metrics.unwrap(), "/ready").unwrap().0 == 200);
+    }
 
     assert!(TlsClient::log_in(address, &trust, "\"the next password\"").is_ok());
     assert!(TlsClient::log_in(address, &trust, &old_password).is_err());
