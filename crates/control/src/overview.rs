@@ -133,6 +133,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
+            certificate_expires: report.certificate_expires,
             release: Some(member.applicant.release),
             rack: member.rack,
             state: member.state,

@@ -24,6 +24,7 @@ mod regions;
 mod rolling;
 mod room;
 mod scanning;
+mod security;
 mod sets;
 mod settings;
 mod stopping;
