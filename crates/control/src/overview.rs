@@ -19,9 +19,8 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         let counts = |kind| matches!(kind, Kind::Segment | Kind::Tables);
         state.census.count(|kind, homes| counts(kind) && wanted(homes, map))
     };
-    let mut node_list = nodes(view, leader);
     // A ledger serves no requests, so it does not count as a node.
-    node_list.retain(|node| {
+    let (node_list, ledger_list): (Vec<_>, _) = nodes(view, leader).into_iter().partition(|node| {
         map.members[&node.incarnation].applicant.index_budget > 0
             || map.feed.ledgers.values().all(|ledger| ledger.node != node.incarnation)
     });
@@ -53,6 +52,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         lost,
         era: (lost == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),
         era_began: map.last_forfeit,
+        import: map.globals.import,
         ledgers: map.feed.ledgers.len() as u32,
         restorable_prefixes: (map.feed.ledgers.values())
             .filter(|ledger| lost > 0 || ledger.has_past || ledger.since < map.last_forfeit)
@@ -88,6 +88,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             matches!(racks[..], [one, other] if one == other)
         }),
         node_list,
+        ledger_list,
         server_list,
         healthy: false,
         problems: Vec::new(),
@@ -132,6 +133,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
+            certificate_expires: report.certificate_expires,
             release: Some(member.applicant.release),
             rack: member.rack,
             state: member.state,

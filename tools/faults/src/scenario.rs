@@ -74,6 +74,8 @@ pub struct Shape {
     pub ledger: bool,
     /// Processes can run `hotshard-next`, which lies beside the program.
     pub upgrades: bool,
+    /// It has secrets and users even on loopback, so that they can be changed.
+    pub secured: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
 }
 
@@ -93,6 +95,7 @@ impl Default for Shape {
             slow_disks: false,
             ledger: false,
             upgrades: false,
+            secured: false,
             flags: BTreeMap::new(),
         }
     }
@@ -172,6 +175,8 @@ pub enum Step {
     FailToFinalize,
     /// Restarts each of these with the old release, which must be refused, and then with the new one.
     FailToRollBack(Targets),
+    /// Replaces the secrets and the Redis password in every process.
+    Rotate,
     /// Heals the network, resumes what is paused and restarts what is dead.
     Mend,
     /// Waits until every process is back and repair is done.

@@ -1,5 +1,5 @@
 //! What an operator can ask of the coordinators. A link carries one question and its answer at a
-//! time.
+//! time. Each question comes with a proof of the admin secret, if the asker has that.
 
 mod client;
 mod clock;
@@ -30,9 +30,10 @@ pub struct Overview {
 impl Overview {
     /// The role, address and release of every process.
     pub fn releases(&self) -> impl Iterator<Item = (&'static str, &str, Option<Release>)> {
-        let Status { node_list, server_list, .. } = &self.status;
+        let Status { node_list, ledger_list, server_list, .. } = &self.status;
         (self.coordinators.iter().map(|it| ("coordinator", &*it.address, it.release)))
             .chain(node_list.iter().map(|it| ("node", &*it.address, it.release)))
+            .chain(ledger_list.iter().map(|it| ("ledger", &*it.address, it.release)))
             .chain(server_list.iter().map(|it| ("memory server", &*it.address, it.release)))
     }
 
@@ -79,6 +80,27 @@ enum Question {
     CheckedStatus,
 }
 
+impl Question {
+    /// Whether the cluster's secret is enough. Anything else can destroy data, or cannot be undone.
+    fn is_harmless(&self) -> bool {
+        use Request::{AddServer, BeginDrain, ConfirmServers, DrainNode, DrainServer, FinishDrain};
+        match self {
+            Self::Status | Self::CheckedStatus | Self::Place(..) | Self::StepAside(_) => true,
+            Self::Readdress { .. } => false,
+            Self::Request(request) => matches!(
+                request,
+                AddServer(_)
+                    | DrainServer(_)
+                    | BeginDrain(_)
+                    | FinishDrain(_)
+                    | DrainNode(_)
+                    | ConfirmServers { .. }
+                    | Request::LabelServer { .. }
+            ),
+        }
+    }
+}
+
 /// A coordinator that has the cluster's log, and so a say in a replacement.
 #[derive(Serialize, Deserialize)]
 struct Witness {
@@ -99,6 +121,8 @@ enum Answer {
     Impossible(String),
     /// Another coordinator, or this one later, may do better. It says why.
     NotNow(String),
+    /// The question needs the admin secret.
+    Forbidden,
 }
 
 #[test]

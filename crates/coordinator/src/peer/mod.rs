@@ -118,8 +118,8 @@ impl Account {
 #[test]
 #[ignore = "`.ci/run formats` runs it"]
 fn golden() {
-    use openraft::raft::{AppendEntriesResponse, SnapshotResponse, VoteResponse};
+    use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
     (hotshard_golden::Golden::default().shape::<(Hello, Call, Account)>())
-        .shape::<(AppendEntriesResponse<Types>, VoteResponse<Types>, SnapshotResponse<Types>)>()
+        .shape::<(StreamAppendResult<Types>, VoteResponse<Types>, SnapshotResponse<Types>)>()
         .check("coordinators");
 }
