@@ -75,6 +75,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         pool_bytes: up().map(|server| server.region_bytes).sum(),
         pool_used_bytes: up().map(|server| server.used_bytes).sum(),
         live_bytes: leader.and(view.stock.live_bytes()),
+        keys: leader.and_then(|leader| keys(view, leader)),
         room_after_loss_bytes: leader
             .filter(|_| state.formed())
             .and_then(|leader| leader.cleaner.room_after_loss(view)),
@@ -179,6 +180,13 @@ fn servers(view: View, leader: Option<&Leader>) -> Vec<ServerStatus> {
 }
 
 /// Each node reports its own callers' requests, so a key's rate is the sum.
+fn keys(view: View, leader: &Leader) -> Option<u64> {
+    let counts = leader.reports.fresh(view.awake).map(|(_, heard)| heard.report.counted);
+    let (shards, keys) =
+        counts.fold((0, 0), |sum, (shards, keys)| (sum.0 + u64::from(shards), sum.1 + keys));
+    (keys * view.map.shards.len() as u64).checked_div(shards)
+}
+
 fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
     let mut sums = BTreeMap::new();
     for hot in leader.reports.fresh(view.awake).flat_map(|(_, heard)| &heard.report.hot_keys) {

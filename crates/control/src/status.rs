@@ -73,6 +73,8 @@ pub struct Status {
     pub pool_used_bytes: u64,
     /// The live records, one replica counted.
     pub live_bytes: Option<u64>,
+    /// About how many keys there are. Keys are spread evenly, so the shards that have been counted stand for the rest.
+    pub keys: Option<u64>,
     /// How many more bytes of records the pool could take and still do without its largest server,
     /// one replica counted. It is negative if it holds too many already.
     pub room_after_loss_bytes: Option<i64>,

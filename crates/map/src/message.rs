@@ -207,6 +207,8 @@ pub struct Report {
     pub last_indexes: Vec<LastIndex>,
     /// When the certificate of its Redis port expires, in seconds since 1970.
     pub certificate_expires: Option<i64>,
+    /// How many of its shards it knows the number of keys of, and the sum of those.
+    pub counted: (u32, u64),
 }
 
 impl Report {

@@ -344,6 +344,9 @@ impl Steward {
         report.last_indexes = self.last_indexes(ctx);
         (report.index_bytes, report.cache_bytes) = (self.index_bytes(), self.cache_bytes());
         self.shards.for_each(|shard| {
+            if let Some(keys) = shard.index.tally.of_table() {
+                report.counted = (report.counted.0 + 1, report.counted.1 + u64::from(keys));
+            }
             if shard.load.lookups > 0 || shard.load.writes > 0 {
                 report.shards.push(shard.load);
                 (shard.load.lookups, shard.load.writes) = (0, 0);

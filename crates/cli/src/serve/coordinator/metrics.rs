@@ -130,6 +130,9 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
     }
     let version = [(status.cluster_version.clone(), 1.0)];
     samples.gauges("cluster_version", "The release whose formats are in use", "version", version);
+    if let Some(keys) = status.keys {
+        samples.gauge("cluster_keys", "About how many keys there are", keys as f64);
+    }
     if let Some(live) = status.live_bytes {
         samples.gauge("cluster_live_bytes", "Live records, one replica counted", live as f64);
     }
