@@ -103,6 +103,7 @@ impl Deserializer<'static> for &mut Tracer {
         deserialize_i16 visit_i16(1),
         deserialize_i32 visit_i32(1),
         deserialize_i64 visit_i64(1),
+        deserialize_i128 visit_i128(1),
         deserialize_f32 visit_f32(1.0),
         deserialize_f64 visit_f64(1.0),
         deserialize_char visit_char('a'),
