@@ -233,6 +233,16 @@ fn grown(ctx: &Context, old: Geometry) -> Geometry {
     })
 }
 
+/// The table that the cluster was made with, for a shard that lost its draft of that and has outgrown its small one.
+fn expected(ctx: &Context, shard: &ShardState, next: Geometry) -> Option<Geometry> {
+    let first = ctx.map.settings.first_buckets;
+    let skips = (shard.index.buckets() + 1..first).contains(&next.buckets)
+        && size::stands_in(shard.index.buckets(), first)
+        && ctx.map.globals.space == Space::Ample;
+    let of_size = if ctx.map.affords_narrow(first) { Geometry::narrow } else { Geometry::wide };
+    skips.then(|| of_size(first))
+}
+
 /// The size to ask for, once the shard's `keys` are counted.
 fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> Geometry {
     let old @ Geometry { buckets, .. } = shard.index.geometry();
@@ -410,6 +420,7 @@ impl Rebuilder {
             _ => (bulk, bulk_rate(ctx)),
         };
         let next = next_size(ctx, shard, shard.index.keys()?);
+        let expected = expected(ctx, shard, next);
         let rebuild = shard.rebuild.as_mut()?;
         // New tables would drop the stale one, which alone has the awaited slots.
         if matches!(shard.stage, Stage::Proposed { .. }) || shard.index.awaited().len() > 0 {
@@ -421,9 +432,8 @@ impl Rebuilder {
             if rebuild.asking.proposal_due(ctx.now) {
                 // The pool may have room only for the next size.
                 let is_first = !std::mem::replace(&mut rebuild.has_asked, true);
-                let leap = leap.filter(|_| is_first);
-                let Geometry { buckets, layout } =
-                    leap.map_or(next, |it| it.size(shard.index.buckets(), next));
+                let far = expected.or(leap.map(|it| it.size(shard.index.buckets(), next)));
+                let Geometry { buckets, layout } = far.filter(|_| is_first).unwrap_or(next);
                 ctx.proposals.push(Proposal::Draft {
                     shard: id,
                     epoch: shard.epoch,
@@ -503,37 +513,49 @@ mod tests {
 
     #[test]
     fn a_load_gets_its_tables_at_once_unless_others_use_the_cluster_or_the_draft_is_refused() {
-        for (others_look_up, sizes) in [(false, [256, 4]), (true, [4, 4])] {
-            let (id, servers) = (ShardId(0), [1, 2].map(ServerId));
-            let ctx = &mut with_tables(servers.map(|server| Extent { server, offset: 0 }));
-            (ctx.map.settings.first_buckets, ctx.config.memory_budget) = (1, 1 << 20);
-            for server in servers {
-                let (address, incarnation, draining, swept, berth) = Default::default();
-                let (region_bytes, up) = (1 << 30, true);
-                let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
-                ctx.map.servers.insert(server, row);
-                ctx.pool.add_healthy(server);
-            }
-            let mut shard = ShardState::new(id, ctx.shard(id), true);
-            shard.index.install_page(0, &[]);
-            shard.fill.crowded = true;
-            let (mut shards, mut spare) = (Shards::default(), Spare::default());
-            let (mut pace, mut reshaper, mut queues) = Default::default();
-            shards.insert(shard);
-            if others_look_up {
-                spare.hear_of_lookups(ctx.now);
-            }
-            let mut rebuilder = Rebuilder::default();
-            rebuilder.forecast.hear(667, ctx.now);
-            for size in sizes {
-                rebuilder.begin_review(ctx, &shards, &spare);
-                shards.for_each(|shard| _ = rebuilder.review(ctx, shard, 0));
-                rebuilder.poll(ctx, &mut shards, &mut pace, (&mut reshaper, &mut queues));
-                let asked = ctx.proposals.pop();
-                assert!(matches!(asked, Some(Proposal::Draft { buckets, .. }) if buckets == size));
-                ctx.now = ctx.now + Duration::from_millis(100);
-            }
+        assert_eq!(asked_sizes(false, 1, 1), [256, 4]);
+        assert_eq!(asked_sizes(true, 1, 1), [4, 4]);
+    }
+
+    #[test]
+    fn a_shard_that_lost_its_first_draft_grows_to_the_expected_size_in_one_step() {
+        assert_eq!(asked_sizes(true, 64, 6400), [6400, 128]);
+    }
+
+    /// The first two drafts that a crowded table of so many buckets asks for while a load runs.
+    fn asked_sizes(others_look_up: bool, buckets: u32, first: u32) -> [u32; 2] {
+        let (id, servers) = (ShardId(0), [1, 2].map(ServerId));
+        let ctx = &mut with_tables(servers.map(|server| Extent { server, offset: 0 }));
+        (ctx.map.settings.first_buckets, ctx.config.memory_budget) = (first, 1 << 20);
+        let mut row = ctx.shard(id).clone();
+        row.tables.buckets = buckets;
+        ctx.map.change(hotshard_map::Change::Shard(id, row));
+        for server in servers {
+            let (address, incarnation, draining, swept, berth) = Default::default();
+            let (region_bytes, up) = (1 << 30, true);
+            let row = Server { address, incarnation, region_bytes, up, draining, swept, berth };
+            ctx.map.servers.insert(server, row);
+            ctx.pool.add_healthy(server);
         }
+        let mut shard = ShardState::new(id, ctx.shard(id), true);
+        shard.index.install_page(0, &[]);
+        shard.fill.crowded = true;
+        let (mut shards, mut spare) = (Shards::default(), Spare::default());
+        let (mut pace, mut reshaper, mut queues) = Default::default();
+        shards.insert(shard);
+        if others_look_up {
+            spare.hear_of_lookups(ctx.now);
+        }
+        let mut rebuilder = Rebuilder::default();
+        rebuilder.forecast.hear(667, ctx.now);
+        [(); 2].map(|()| {
+            rebuilder.begin_review(ctx, &shards, &spare);
+            shards.for_each(|shard| _ = rebuilder.review(ctx, shard, 0));
+            rebuilder.poll(ctx, &mut shards, &mut pace, (&mut reshaper, &mut queues));
+            let Some(Proposal::Draft { buckets, .. }) = ctx.proposals.pop() else { panic!() };
+            ctx.now = ctx.now + Duration::from_millis(100);
+            buckets
+        })
     }
 
     #[test]

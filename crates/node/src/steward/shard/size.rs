@@ -33,6 +33,12 @@ pub fn grown(old: Geometry, affords: impl Fn(u32) -> bool) -> Geometry {
     if affords(narrow.buckets) { narrow } else { Geometry::wide(next.buckets) }
 }
 
+/// Whether a table of so many buckets still stands in for those of the size that its cluster was made with.
+/// One that has shrunk is of another generation.
+pub fn stands_in(buckets: u32, first: u32) -> bool {
+    larger(buckets) <= first && Cursor::before(first, buckets) == buckets
+}
+
 /// Small tables grow fast, so that a bulk load rebuilds them only a few times.
 pub fn larger(buckets: u32) -> u32 {
     let wanted = match buckets {
@@ -107,6 +113,14 @@ mod tests {
             });
             assert_eq!(cycles.take(40).count(), 16, "{first}");
         }
+    }
+
+    #[test]
+    fn only_a_table_that_began_small_stands_in_for_the_first_size() {
+        let (first, small) = (45_000, Cursor::before(45_000, 300));
+        assert!(stands_in(small, first) && stands_in(larger(small), first));
+        let shrunk = snug(first, 1000, first).unwrap().buckets;
+        assert!(![first, shrunk, larger(shrunk)].iter().any(|&it| stands_in(it, first)));
     }
 
     proptest! {
