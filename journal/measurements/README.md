@@ -72,3 +72,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-detached-reader](breaking-the-detached-reader.md) | 2027-01-10 | Whether the promises hold while readers are detached, change threads or stall, three small faults, and how fast the judge is after noise. |
 | [breaking-windows-and-reserves](breaking-windows-and-reserves.md) | 2027-01-10 | Whether full pools wedge with the smaller reserve, and why links that narrow ended writes as `UNKNOWN`. |
 | [two-threads-and-narrow-homes-on-loopback](two-threads-and-narrow-homes-on-loopback.md) | 2027-01-10 | With 40 bidders the new build passes 4M, 0.5.0 passes 6M and Valkey 3.5M. It also has an overload, a kill, quarter scale and the pool slice. |
+| [the-whole-rate](the-whole-rate.md) | 2027-01-10 | 40 bidders and a billion keys at 25M lookups a second, beside Valkey. |
+| [a-tenth-of-the-data](a-tenth-of-the-data.md) | 2027-01-10 | Each step of the run with 4 billion keys, rehearsed with 4 bidders. |
