@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::group::{Group, eventually};
 use crate::measure::timed;
 use crate::model::traffic::Traffic;
-use crate::model::{Cluster, Node, SEGMENT, Shape, World};
+use crate::model::{Cluster, Node, SEGMENT, Server, Shape, World};
 use crate::stand_ins::{StandIn, serve_probes};
 
 const NODES: usize = 40;
@@ -34,6 +34,8 @@ const REPEATS: usize = 2;
 struct Rig {
     group: Group,
     world: Arc<Mutex<World>>,
+    /// The world's, where no answer to a coordinator waits for the nodes' work.
+    servers: Vec<Arc<Mutex<Server>>>,
     traffic: Traffic,
     nodes: Vec<StandIn>,
     started: usize,
@@ -64,10 +66,11 @@ impl Rig {
         };
         let rates = vec![LOOKUPS_PER_SECOND / f64::from(SHARDS); SHARDS as usize];
         let traffic = Traffic { rates, demand: 0.5, ..world.traffic.clone() };
+        let servers = Vec::from_iter(world.servers.iter().cloned().map(Mutex::new).map(Arc::new));
+        servers.iter().cloned().for_each(serve_probes);
         let world = Arc::new(Mutex::new(world));
-        (0..SERVERS).for_each(|nth| serve_probes(nth, world.clone()));
         group.start_all();
-        let mut rig = Self { group, world, traffic, nodes: Vec::new(), started: 0 };
+        let mut rig = Self { group, world, servers, traffic, nodes: Vec::new(), started: 0 };
         rig.watch("the cluster forms", |rig| {
             (0..NODES).for_each(|_| rig.start_node());
             rig.until("every node has a log", Node::has_log);
@@ -94,6 +97,11 @@ impl Rig {
         let node = Node::new(self.started, 0);
         self.nodes.push(StandIn::start(node, &self.group.addresses, &traffic, &world));
         self.started += 1;
+    }
+
+    fn change_server(&self, nth: usize, change: fn(&mut Server)) {
+        change(&mut self.world.lock().servers[nth]);
+        change(&mut self.servers[nth].lock());
     }
 
     fn status(&self) -> Status {
@@ -176,7 +184,7 @@ impl Rig {
         let dealt = |map: &Map| map.recoveries.get(&dead).is_some_and(|row| row.done);
         let took = timed(|| {
             self.nodes.remove(0);
-            server.inspect(|nth| self.world.lock().servers[*nth].answers = false);
+            server.inspect(|nth| self.change_server(*nth, |it| it.answers = false));
             leader.inspect(|id| self.group.kill(*id));
             self.until("the shards are dealt out", |node| dealt(&node.map) && !up(&node.map));
             let awaited = self.nodes[0].0.lock().node.map.globals.awaited;
@@ -184,7 +192,7 @@ impl Rig {
         });
         println!("  every node has the shards dealt out, and the barriers passed: {took:.1?}");
         thread::sleep(Duration::from_secs(1));
-        server.inspect(|nth| self.world.lock().servers[*nth].answers = true);
+        server.inspect(|nth| self.change_server(*nth, |it| it.answers = true));
         if leader.is_some() {
             println!("  the coordinator serves again: {:.0?}", timed(|| self.group.start_all()));
         }
@@ -253,7 +261,7 @@ fn map() {
         rig.watch("a node, a server and the leader die", |rig| rig.lose(Some(REPEATS + nth), true));
     }
     rig.watch("a server restarts empty, and repair begins", |rig| {
-        rig.world.lock().servers[SERVERS - 1].incarnation += SERVERS as u64;
+        rig.change_server(SERVERS - 1, |it| it.incarnation += SERVERS as u64);
         thread::sleep(Duration::from_secs(8));
     });
     rig.watch("a crowd joins at once", |rig| {

@@ -16,7 +16,7 @@ use hotshard_memory_server::Region;
 use hotshard_wire::handshake::Side;
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::{Identity, Role};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::model::traffic::Traffic;
@@ -25,16 +25,14 @@ use crate::node::Link;
 
 const HOT_KEYS: usize = 32;
 
-/// Answers coordinators as the world's `nth` server, for as long as this process lives. It has only the start of a region.
-pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
-    let listener = TcpListener::bind(&world.lock().servers[nth].address).unwrap();
+/// Answers coordinators as this server, for as long as this process lives. It has only the start of a region.
+pub fn serve_probes(server: Arc<Mutex<model::Server>>) {
+    let listener = TcpListener::bind(&server.lock().address).unwrap();
     let region = Mutex::new(Region::new(2 * FIRST_EXTENT).unwrap());
     region.lock().set_clock(1);
     let answer = move |stream: TcpStream| -> io::Result<()> {
         let life = || {
-            Some(&world.lock().servers[nth])
-                .filter(|it| it.answers)
-                .map(|it| (it.incarnation, it.region_bytes))
+            Some(server.lock()).filter(|it| it.answers).map(|it| (it.incarnation, it.region_bytes))
         };
         let Some((incarnation, region_bytes)) = life() else { return Ok(()) };
         let local = Identity { role: Role::MemoryServer, cluster: 0, incarnation, region_bytes };
@@ -60,6 +58,7 @@ pub struct Life {
     pub node: model::Node,
     /// The least time that its lease has had left.
     pub least_lease: Duration,
+    renewed: Moment,
     /// Its own, so that nodes do not wait for the world while one of them draws its report.
     traffic: Traffic,
     random: Xoshiro256PlusPlus,
@@ -78,6 +77,7 @@ impl StandIn {
         let life = Arc::new(Mutex::new(Life {
             node,
             least_lease: Duration::MAX,
+            renewed: Moment::default(),
             traffic: traffic.clone(),
             random: rand::make_rng(),
             unsurveyed: Default::default(),
@@ -98,9 +98,13 @@ impl StandIn {
             // The model must see every step, so a thread that is late makes up for them.
             let mut now = clock::now().moment;
             while let Some(life) = alive.upgrade() {
-                life.lock().step(now, &inbox, &world);
+                life.lock().keep_in_touch(&inbox);
+                // No real node's lease waits for the work of the others.
+                if let Some(world) = world.try_lock_for(4 * STEP) {
+                    life.lock().work(now, world);
+                    now = now + STEP;
+                }
                 drop(life);
-                now = now + STEP;
                 thread::sleep(now - clock::now().moment);
             }
         });
@@ -123,14 +127,26 @@ fn listen(
 }
 
 impl Life {
-    fn step(&mut self, now: Moment, inbox: &Receiver<ToNode>, world: &Mutex<World>) {
+    fn keep_in_touch(&mut self, inbox: &Receiver<ToNode>) {
         inbox.try_iter().for_each(|message| self.receive(message));
-        let left = self.node.lease_until() - clock::now().moment;
+        let now = clock::now().moment;
         if self.node.lease_until() > Moment::default() {
-            self.least_lease = self.least_lease.min(left);
+            self.least_lease = self.least_lease.min(self.node.lease_until() - now);
         }
-        let messages = self.node.step(now, &mut world.lock());
+        let is_due = now - self.renewed >= RENEWAL;
+        self.renewed = if is_due { now } else { self.renewed };
+        let renewals = self.node.renew(now, is_due);
+        self.send(renewals);
+    }
+
+    fn work(&mut self, now: Moment, mut world: MutexGuard<World>) {
+        let messages = self.node.work(now, self.node.is_beat(now), &mut world);
+        drop(world);
         self.go_on_with_survey();
+        self.send(messages);
+    }
+
+    fn send(&mut self, messages: Vec<(usize, ToCoordinator)>) {
         // A real node sweeps once in a while, and the model at each step.
         let sweeps = messages.iter().any(|(_, it)| matches!(it, ToCoordinator::Report(..)));
         for (id, mut message) in messages {

@@ -145,9 +145,21 @@ impl Node {
 
     /// Returns messages, each with its coordinator.
     pub fn step(&mut self, now: Moment, world: &mut World) -> Vec<(usize, ToCoordinator)> {
-        self.find_itself();
+        let beat = self.is_beat(now);
+        let mut out = self.renew(now, beat);
+        out.extend(self.work(now, beat, world));
+        out
+    }
+
+    /// Whether it renews and reports in this step.
+    pub fn is_beat(&self, now: Moment) -> bool {
         let steps = RENEWAL.div_duration_f64(STEP) as usize;
-        let beat = (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps);
+        (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps)
+    }
+
+    /// The part of a step that needs no world.
+    pub fn renew(&mut self, now: Moment, beat: bool) -> Vec<(usize, ToCoordinator)> {
+        self.find_itself();
         let hurry = !self.wedged && self.map.globals.awaited > self.confirmed;
         let mut out = Vec::new();
         if beat || hurry {
@@ -160,7 +172,16 @@ impl Node {
                 self.echoes.map(|echo| ToCoordinator::Renew(Renewal { echo, ..renewal }));
             out.extend(renewals.into_iter().enumerate());
         }
-        let for_leader = self.for_leader(now, beat, world);
+        out
+    }
+
+    pub fn work(
+        &mut self,
+        now: Moment,
+        beat: bool,
+        world: &mut World,
+    ) -> Vec<(usize, ToCoordinator)> {
+        let (mut out, for_leader) = (Vec::new(), self.for_leader(now, beat, world));
         if let Some(me) = self.id.filter(|_| beat) {
             let reach = ToCoordinator::Reach(me, self.reach(now, world));
             out.extend((0..COORDINATORS).map(|id| (id, reach.clone())));
