@@ -51,3 +51,4 @@ These bugs are about the coordinators, their restarts and their replacement. The
 | [lone-coordinator-marked-an-era](lone-coordinator-marked-an-era.md) | 2027-01-10 | A lone coordinator ended a takeover, and its era shut the others out. |
 | [majority-at-former-addresses](majority-at-former-addresses.md) | 2027-01-10 | The manual's replacement of a majority never ended at addresses that it had once left. |
 | [returned-server-is-never-read](returned-server-is-never-read.md) | 2027-01-10 | With one coordinator dead, a pending takeover never reads an empty server that comes back (open). |
+| [many-servers-stalled-the-leader](many-servers-stalled-the-leader.md) | 2027-01-10 | With 159 servers and 1,024 shards the leader was never idle, and its entries and probes did not leave. |

@@ -42,7 +42,7 @@ Ten generators and 12 servers shared 8 cores, with 4,096 shards and `--expected-
 
 - The bytes still have to travel. A load that begins at once fills the small tables and then waits for the large ones.
 - Drafts keep to a pace and not to the links' windows. On servers of 60 MB/s, single puts took 420 ms at the median while the drafts were written.
-- A shard that changes hands before its draft is adopted loses the draft, and grows step by step.
+- A shard that changes hands before its draft is adopted loses the draft. At first it then grew step by step, and now its heir asks for the expected size at once.
 - Clusters whose tables take under 256 MiB for each steward begin as before, since the wait is a few seconds at most.
 
 The simulator's tables are too small to begin this way. In one run with real processes, a node and a server were killed while the drafts were written. All 42,000 acknowledged puts were there afterwards, and a scan across the kill missed no key.
