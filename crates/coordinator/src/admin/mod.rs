@@ -30,9 +30,10 @@ pub struct Overview {
 impl Overview {
     /// The role, address and release of every process.
     pub fn releases(&self) -> impl Iterator<Item = (&'static str, &str, Option<Release>)> {
-        let Status { node_list, server_list, .. } = &self.status;
+        let Status { node_list, ledger_list, server_list, .. } = &self.status;
         (self.coordinators.iter().map(|it| ("coordinator", &*it.address, it.release)))
             .chain(node_list.iter().map(|it| ("node", &*it.address, it.release)))
+            .chain(ledger_list.iter().map(|it| ("ledger", &*it.address, it.release)))
             .chain(server_list.iter().map(|it| ("memory server", &*it.address, it.release)))
     }
 
@@ -122,4 +123,10 @@ enum Answer {
     NotNow(String),
     /// The question needs the admin secret.
     Forbidden,
+}
+
+#[test]
+#[ignore = "`.ci/run formats` runs it"]
+fn golden() {
+    hotshard_golden::Golden::default().shape::<Question>().shape::<Answer>().check("admin");
 }
