@@ -94,7 +94,7 @@ impl Cleaner {
         let all = (0..view.map.segments.len() as u32).map(SegmentId).take_while(|_| needs_all);
         let listed = self.shortlist.iter().copied().take_while(|_| !needs_all);
         let among = all.chain(listed).filter(|id| !self.damaged.contains_key(id));
-        candidates(&view.state, view.stock.found(), supply, among)
+        candidates(&view.state, view.stock.found(), supply, &self.supervisor.backlog, among)
     }
 
     pub(super) fn plan(
@@ -251,12 +251,17 @@ impl Cleaner {
         let (live, at_risk) = (live(view), (!repair).then(|| share_at_risk(view)));
         let backlog = &self.supervisor.backlog;
         let (garbage, moved) = (room as f64 - live, (backlog.live() - backlog.unmoved).max(0.0));
-        let queued = self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE));
+        let queued = self.queued(view);
         let mut marks =
             Marks::new(left, &self.demand, Outlook { live, garbage, at_risk, queued, moved });
         marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
         marks.free += backlog.frees - backlog.unmoved;
         marks
+    }
+
+    /// The room that the queue takes.
+    pub(super) fn queued(&self, view: View) -> f64 {
+        self.demand.queued(view.map.globals.cleaning, self.meter.density.min(DENSE))
     }
 
     /// Whether the findings are good enough to choose victims by. Old ones are still upper bounds.
@@ -278,7 +283,7 @@ impl Cleaner {
     fn may_queue(&self, supply: Supply, view: View) -> bool {
         let (victims, survey) = (view.state.victims.len(), view.map.globals.cleaning.survey);
         let most_are_idle = || {
-            2 * self.supervisor.backlog.debtors <= view.state.holdings().count()
+            self.supervisor.backlog.most_are_idle
                 && view.awake - self.planned.at >= LEAST_PAUSE
                 && self.spare(supply, view) > 0
         };
@@ -334,7 +339,11 @@ impl Cleaner {
         self.meter.surveyed = (view.awake, changes(totals));
         // An exact count takes a walk once a shard has left, and victims would have to wait for it.
         let is_busy = self.planned.gain > 0.0 && view.awake - self.planned.at < STALE;
-        Some(Step::BeginSurvey { is_exact: !is_busy && (is_exact || self.planned.fruitless) })
+        let may_be_full = self.shortage.as_ref().is_some_and(|shortage| {
+            shortage.needs_recount || self.spare(view.state.supply(), view) == 0
+        });
+        let is_exact = may_be_full || !is_busy && (is_exact || self.planned.fruitless);
+        Some(Step::BeginSurvey { is_exact })
     }
 }
 

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use hotshard_map::{Cleaning, Counters};
+use hotshard_map::{Cleaning, Counters, Space};
 
 use crate::clock::Awake;
 use crate::pool::{REPAIR_SHARE, Supply};
 use crate::view::View;
 
-/// The headroom is to last clients this long, which is about what a failover takes to free anything again.
+/// Beside what the queue takes, the headroom is to last clients this long.
 const LEAD_SECONDS: f64 = 1.0;
+/// Nothing is freed from a steward's death until its lease has ended, its log is recovered, and its heirs have loaded
+/// and counted their shards. Between distant machines that takes this long.
+const FAILOVER_SECONDS: f64 = 3.0;
 /// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
 const LEAD_SHARES: [f64; 2] = [1.0 / 100.0, 1.0 / 8.0];
 /// The most of the garbage that is kept free. That makes victims denser, and costs about half as many relocations again.
@@ -18,8 +21,8 @@ pub(super) const FREE_SHARE: f64 = 0.3;
 const SPARSE: f64 = 0.55;
 /// From when it is queued, a victim takes about so many passes to be free.
 const QUEUED_PASSES: f64 = 2.0;
-/// What is remembered of the queue's length from one sample to the next. Half is gone in about 2 s.
-const QUEUE_MEMORY: f64 = 0.92;
+/// What is remembered of the queue's length from one sample to the next. Half is gone in about 10 s.
+const QUEUE_MEMORY: f64 = 0.983;
 /// The share of the headroom that the queue's relocations may take. It bounds how far the other stewards run
 /// ahead of one that has stopped.
 const MOVED_SHARE: f64 = 0.5;
@@ -40,7 +43,7 @@ pub(super) struct Demand {
     pub rate: f64,
     /// The records that those are.
     pub records: f64,
-    /// The most victims that have lately been in the queue.
+    /// The most victims that have lately been on their way through the queue.
     longest_queue: f64,
 }
 
@@ -49,17 +52,18 @@ impl Demand {
         Self { sampled: (view.awake, [u64::MAX; 2]), rate: 0.0, records: 0.0, longest_queue: 0.0 }
     }
 
-    pub fn sample(&mut self, view: View, totals: &Counters) {
+    pub fn sample(&mut self, view: View, totals: &Counters, queued: usize) {
         let (at, before) = self.sampled;
-        self.longest_queue = self.longest_queue.max(view.state.victims.len() as f64);
+        self.longest_queue = self.longest_queue.max(queued as f64);
         if view.awake - at >= SAMPLE {
             let stored = [totals.stored_bytes, totals.records.saturating_sub(totals.relocations)];
             self.sampled = (view.awake, stored);
             let [bytes, records] = [0, 1].map(|nth| {
                 stored[nth].saturating_sub(before[nth]) as f64 / (view.awake - at).as_secs_f64()
             });
-            // Each rises at once, and falls slowly.
-            let follow = |old: f64, new: f64| new.max(old + (new - old) * 0.3);
+            // Each rises at once, and falls slowly. Puts that wait for room are still to come.
+            let fall = if view.map.globals.space == Space::Tight { 0.0 } else { 0.3 };
+            let follow = |old: f64, new: f64| new.max(old + (new - old) * fall);
             self.rate =
                 follow(self.rate, bytes / f64::from(view.map.settings.segment_bytes.max(1)));
             self.records = follow(self.records, records);
@@ -124,13 +128,13 @@ impl Marks {
         let [least, most] = LEAD_SHARES.map(|share| share * capacity);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
         // A failure takes its share of the reserve, and stewards replace their open segments. That is much of a small pool.
-        let for_failover = (reserve + demand.rate * LEAD_SECONDS).min(most);
+        let for_failover = (reserve + demand.rate * FAILOVER_SECONDS).min(most);
         // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
         // The repair leaves only what it takes for each steward to open a segment.
-        let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover.max(capacity * share));
-        let floor = lead.max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
+        let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover + capacity * share);
+        let floor = (lead + queued).max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
         let affordable = (garbage * FREE_SHARE).max(garbage + live - live / SPARSE);
-        let head_start = cushion.max(lead + queued.min(most)).min(affordable);
+        let head_start = (cushion.max(lead) + queued.min(most)).min(affordable);
         // Whatever it costs, puts need their lead beside the queue's room, and twins some room above their floor.
         let needed = lead.max(if at_risk.is_none() { floor + reserve / 8.0 } else { 0.0 });
         let head_start = head_start.max(needed + queued.min(lead));

@@ -139,7 +139,8 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&mut self, view: View, servers: &ServerWatch) -> u64 {
         let (supply, globals) = (view.state.supply(), view.map.globals);
-        let marks = Marks::new(supply, &self.demand, Outlook::default());
+        let outlook = Outlook { queued: self.queued(view), ..Outlook::default() };
+        let marks = Marks::new(supply, &self.demand, outlook);
         let floor = self.lowest(marks, supply, self.planned.spent, view) as u64;
         let owed = self.owed();
         // Without garbage to make up for it, what twins take would stop puts for good.
@@ -175,7 +176,7 @@ impl Cleaner {
     ) {
         let totals = &reports.totals;
         self.supervisor.follow(view, totals);
-        self.demand.sample(view, totals);
+        self.demand.sample(view, totals, self.supervisor.backlog.prompt);
         self.changes.follow(changes(totals), view.awake);
         self.follow_ids(totals, view);
         self.damaged.retain(|&id, &mut (born, since)| {

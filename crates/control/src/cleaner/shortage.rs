@@ -7,7 +7,7 @@
 //! The findings also take each segment that was open during their survey for a full one. In a crowded
 //! pool those can hold all the room that there is, so it is not called full before they are sealed.
 //! Nor is it while the ids that have filled it are about to go. No pool is called full on findings that
-//! leave a sealed segment out, or count the records of a shard that has moved twice.
+//! leave a sealed segment out, or may count the records of a shard that has moved twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -150,7 +150,9 @@ impl Shortage {
             let is_open = gain >= 1.0 && !self.hopeless;
             let room = if is_open { view.state.crew.stewards as f64 / 2.0 } else { 0.0 };
             let falls_short = supply.soon_free as f64 + gain + room < supply.reserve as f64 + 1.0;
-            self.needs_recount = falls_short && !self.hopeless && is_blurred(survey, view);
+            let is_exact = view.stock.found().is_some_and(|found| found.is_exact);
+            self.needs_recount =
+                falls_short && !self.hopeless && (!is_exact || is_blurred(survey, view));
             self.hopeless = falls_short
                 && !self.needs_recount
                 && (self.hopeless || self.confirm(supply, ids_will_go, view));

@@ -1,6 +1,6 @@
 //! Watches the queue of victims and the survey in progress, and gives up what is stuck.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion};
@@ -21,40 +21,40 @@ const STALL: Duration = Duration::from_secs(5);
 const STARVED: Duration = Duration::from_secs(1);
 /// A survey is given up when nothing has been walked or answered for this long, which a failover does not take.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A steward lags once it has owed a victim for so many passes. Even one that cuts its passes short has ended two by then.
-const LAG_PASSES: u32 = 5;
+/// A steward lags once it has owed a victim for so many passes, and so many times as long as most have. Even one that
+/// cuts its passes short has ended two by then.
+const LAG: (u32, u32) = (5, 2);
 
-/// What is in the queue. Sizes are in segments.
+/// What is in the queue. Sizes are in segments. A victim that is overdue and waits only for laggards is *parked*: nothing
+/// counts on it, so that others are queued in its place.
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
-    /// How many will be freed, and the room that is yet to be filled for that.
+    /// How many victims are not parked.
+    pub prompt: usize,
+    /// What they will free, and the room that is yet to be filled for all victims.
     pub frees: f64,
     pub unmoved: f64,
-    /// What was live in the victims, by the steward that has most of each.
+    /// What was live in those that are not parked, by the steward that has most of each.
     pub by_mover: BTreeMap<Option<Incarnation>, f64>,
-    /// The stewards that are far behind with victims of which they have the most.
+    /// The few stewards that owe an overdue victim.
     pub laggards: BTreeSet<Incarnation>,
-    /// How many stewards owe any victim.
-    pub debtors: usize,
+    /// No more than half of the stewards owe any victim.
+    pub most_are_idle: bool,
 }
 
 impl Backlog {
     /// The room that the queue has taken or will soon take. A laggard takes its part only slowly.
     pub fn live(&self) -> f64 {
-        let prompt = self.by_mover.iter().filter(|(mover, _)| !self.is_laggard(**mover));
-        prompt.map(|(_, live)| live).sum()
-    }
-
-    pub fn is_laggard(&self, mover: Option<Incarnation>) -> bool {
-        mover.is_some_and(|mover| self.laggards.contains(&mover))
+        let is_laggard = |mover: &Option<_>| mover.is_some_and(|it| self.laggards.contains(&it));
+        self.by_mover.iter().filter(|(mover, _)| !is_laggard(mover)).map(|(_, live)| live).sum()
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Supervisor {
     pub backlog: Backlog,
-    /// When the newest batches were first seen, the oldest first, back to one that is overdue.
-    batches: VecDeque<(MapVersion, Awake)>,
+    /// When each batch in the queue was first seen.
+    batches: BTreeMap<MapVersion, Awake>,
     /// What has been queued and not moved, by the stewards' counts, and their count when that was last taken off.
     unmoved_bytes: (u64, u64),
     /// The oldest victim's batch, its debtors, and their steps.
@@ -79,28 +79,46 @@ fn standstill<T: PartialEq + Copy>(
 }
 
 impl Supervisor {
+    /// Finds the laggards, and gives the age from which a victim is parked.
+    fn find_laggards(&self, backlog: &mut Backlog, view: View) -> Duration {
+        let mut all = Vec::from_iter(view.state.victims.values());
+        all.sort_by_key(|victim| victim.queued);
+        let (stewards, mut ages) = (view.state.holdings().count(), BTreeMap::new());
+        // For so long have most stewards owed something. That is the doing of the links or of a failover, and not theirs.
+        let usual = all.into_iter().find_map(|victim| {
+            let age = view.awake - self.batches[&victim.queued];
+            victim.debtors().for_each(|id| _ = ages.entry(id).or_insert(age));
+            (2 * ages.len() > stewards).then_some(age)
+        });
+        let overdue = (view.map.globals.cleaning.usual_pass() * LAG.0)
+            .max(usual.unwrap_or_default() * LAG.1);
+        backlog.most_are_idle = usual.is_none();
+        backlog.laggards.extend(ages.into_iter().filter(|it| it.1 > overdue).map(|it| it.0));
+        overdue
+    }
+
     /// Sums up the queue, which is short beside the pool.
     pub fn follow(&mut self, view: View, totals: &Counters) {
-        let (cleaning, victims) = (view.map.globals.cleaning, &view.state.victims);
-        let seen = self.batches.back().map(|(version, _)| *version);
-        self.batches
-            .extend((seen < Some(cleaning.queued)).then_some((cleaning.queued, view.awake)));
-        let is_overdue =
-            |(_, at): &(_, Awake)| view.awake - *at > cleaning.usual_pass() * LAG_PASSES;
-        while self.batches.get(1).is_some_and(is_overdue) {
-            self.batches.pop_front();
-        }
-        let overdue = self.batches.front().filter(|it| is_overdue(it)).map(|(version, _)| *version);
+        let (victims, seen) = (&view.state.victims, std::mem::take(&mut self.batches));
+        let since = |version| (version, seen.get(&version).copied().unwrap_or(view.awake));
+        self.batches = victims.values().map(|victim| since(victim.queued)).collect();
 
         let (block, stewards) =
             (f64::from(view.map.settings.segment_bytes), view.state.holdings().count());
-        let (mut backlog, mut debtors, mut new_bytes) = (Backlog::default(), BTreeSet::new(), 0);
+        let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
+        let overdue = self.find_laggards(&mut backlog, view);
         for (&id, victim) in victims {
             let mover = view.stock.found().and_then(|found| found.mover(id));
             let mover_owes = mover.is_none_or(|mover| victim.is_owed_by(mover));
             let share =
                 if mover_owes { 1.0 } else { victim.debtors().len() as f64 / stewards as f64 };
             let live = f64::from(victim.live_bytes) / block;
+            backlog.unmoved += live * share;
+            let is_new = !seen.contains_key(&victim.queued);
+            new_bytes += if is_new { u64::from(victim.live_bytes) } else { 0 };
+            if view.awake - self.batches[&victim.queued] > overdue {
+                continue;
+            }
             // One that a ledger has yet to read is only retained.
             let row = view.map.segment(id).filter(|_| view.state.topic_of(id).is_none());
             backlog.frees += row.map_or(0.0, |row| {
@@ -108,16 +126,8 @@ impl Supervisor {
                     as f64
                     / 2.0
             });
-            backlog.unmoved += live * share;
             *backlog.by_mover.entry(mover).or_default() += live;
-            backlog.laggards.extend(mover.filter(|_| mover_owes && Some(victim.queued) <= overdue));
-            debtors.extend(victim.debtors().take_while(|_| backlog.debtors < stewards));
-            backlog.debtors = debtors.len();
-            new_bytes += if Some(victim.queued) > seen { u64::from(victim.live_bytes) } else { 0 };
-        }
-        // When most are behind, the cause is not theirs.
-        if 2 * backlog.laggards.len() > stewards {
-            backlog.laggards.clear();
+            backlog.prompt += 1;
         }
         let (unmoved, counted) = self.unmoved_bytes;
         let unmoved = unmoved.saturating_sub(totals.relocated_bytes - counted) + new_bytes;

@@ -21,6 +21,8 @@ const NEARLY_DEAD: f64 = 1.0 / 64.0;
 /// To even out the stewards' work, a batch takes victims that gain down to this share of what its worst
 /// victim would otherwise have gained.
 const LESSER_GAIN: f64 = 0.5;
+/// What a laggard has to move counts so many times. It so gets none of its own segments, and few with much of its data.
+const LAGGING: f64 = 16.0;
 
 /// A sealed segment that could be emptied. Sizes are in segments.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +34,8 @@ pub(super) struct Candidate {
     pub in_site: bool,
     /// At most this much is live.
     pub live: f64,
+    /// The part of that which laggards have.
+    lagging: f64,
     /// What its extents add to the supply. That is one, unless it is short of a replica or in a site, or
     /// the servers are unevenly full.
     frees: f64,
@@ -56,7 +60,12 @@ impl Candidate {
 
     /// What must be moved for each segment that is freed.
     fn cost(&self) -> f64 {
-        self.live / self.frees.max(f64::EPSILON)
+        (self.live + LAGGING * self.lagging) / self.frees.max(f64::EPSILON)
+    }
+
+    /// Whether laggards would have too much to do for what it frees.
+    fn would_wait(&self) -> bool {
+        self.lagging > 0.0 && LAGGING * self.lagging >= self.frees
     }
 
     /// Whether emptying it costs less than `dense` for each segment that it frees.
@@ -82,6 +91,7 @@ pub(super) fn candidates(
     state: &State,
     findings: Option<&Findings>,
     supply: Supply,
+    backlog: &Backlog,
     among: impl Iterator<Item = SegmentId>,
 ) -> Vec<Candidate> {
     let map = &state.map;
@@ -93,13 +103,15 @@ pub(super) fn candidates(
         None => 0.5,
     };
     let in_site = |replica: &Extent| state.pool.is_in_site(replica, map);
+    let lagging = findings.map(|it| it.held_by(&backlog.laggards)).unwrap_or_default();
+    let block = f64::from(map.settings.segment_bytes);
     let mut all: Vec<Candidate> = among
         .filter_map(|id| {
             let row = map.segment(id).filter(|row| row.state == SegmentState::Sealed)?;
             let live = findings.and_then(|findings| findings.live(id, state));
             let live = live.unwrap_or(map.settings.segment_bytes);
             let homes = Homes::of(&row.replicas);
-            let live = f64::from(live) / f64::from(map.settings.segment_bytes);
+            let live = f64::from(live) / block;
             let frees =
                 row.replicas.iter().filter(|it| !in_site(it)).map(|it| worth(it.server)).sum();
             (live == 0.0 || homes.readable(map)).then_some(Candidate {
@@ -108,6 +120,7 @@ pub(super) fn candidates(
                 homes,
                 in_site: row.replicas.iter().any(in_site),
                 live,
+                lagging: live.min(lagging.get(id.index()).map_or(0.0, |it| f64::from(*it) / block)),
                 frees,
                 is_held: state.topic_of(id).is_some(),
                 mover: findings.and_then(|findings| findings.mover(id)),
@@ -135,10 +148,10 @@ impl<'a> Selection<'a> {
     }
 
     /// Keeps each steward's candidates in order, but gives the next turn to the one with the least to move.
-    /// A laggard gets none.
+    /// Those that would wait for a laggard get none.
     fn in_turns<'b>(&self, all: impl Iterator<Item = &'b Candidate>) -> Vec<&'b Candidate> {
         let mut moved = self.backlog.by_mover.clone();
-        let prompt = all.filter(|each| !self.backlog.is_laggard(each.mover));
+        let prompt = all.filter(|each| !each.would_wait());
         let mut all = Vec::from_iter(prompt.map(|each| {
             let sum: &mut f64 = moved.entry(each.mover).or_default();
             *sum += each.live;
@@ -162,15 +175,15 @@ impl<'a> Selection<'a> {
     /// Takes the cheapest victims until it has gained what is `wanted`, and all that are nearly dead.
     pub fn pick_for_space(&mut self, all: &[Candidate], wanted: f64, budget: f64, dense: f64) {
         let mut gained = 0.0;
-        let prompt = all.iter().filter(|each| !self.backlog.is_laggard(each.mover));
+        let prompt = all.iter().filter(|each| !each.would_wait());
         let needed = prompt.take_while(|each| {
             let is_needed = gained < wanted;
             gained += each.prompt_gain();
             is_needed
         });
         let worst = needed.last().map_or(0.0, Candidate::cost);
-        let dense = dense.min(1.0 - (1.0 - worst) * LESSER_GAIN);
-        for each in self.in_turns(all.iter().filter(|each| each.pays(dense))) {
+        let dearest = worst.max(1.0 - (1.0 - worst) * LESSER_GAIN);
+        for each in self.in_turns(all.iter().filter(|it| it.pays(dense) && it.cost() <= dearest)) {
             // A large pool has enough cheap victims to fill every batch, and repair would get no turn.
             if self.victims.len() >= MAX_VICTIMS / 2 {
                 break;
@@ -215,13 +228,14 @@ mod tests {
     use super::*;
 
     /// Makes candidates from their stewards and live shares.
-    fn listed(candidates: &[(u64, f64)]) -> Vec<Candidate> {
+    fn listed(candidates: &[(u64, f64)], backlog: &Backlog) -> Vec<Candidate> {
         let candidate = |(id, &(steward, live))| Candidate {
             id: SegmentId(id),
             born: MapVersion(1),
             homes: Homes::of(&[]),
             in_site: false,
             live,
+            lagging: if backlog.laggards.contains(&Incarnation(steward)) { live } else { 0.0 },
             frees: 1.0,
             is_held: false,
             mover: Some(Incarnation(steward)),
@@ -232,7 +246,7 @@ mod tests {
     /// The victims of a batch that gains what is `wanted`.
     fn picked(candidates: &[(u64, f64)], wanted: f64, backlog: &Backlog) -> Vec<u32> {
         let mut selection = Selection::beside(backlog);
-        selection.pick_for_space(&listed(candidates), wanted, 4.0, 0.9);
+        selection.pick_for_space(&listed(candidates, backlog), wanted, 4.0, 0.9);
         selection.victims.into_keys().map(|id| id.0).collect()
     }
 
@@ -246,10 +260,10 @@ mod tests {
 
     #[test]
     fn repair_gets_its_turn_in_a_pool_of_the_full_size() {
-        let all = listed(&[vec![(1, 0.4); 20_000], vec![(1, 0.7); 20_000]].concat());
+        let backlog = Backlog::default();
+        let all = listed(&[vec![(1, 0.4); 20_000], vec![(1, 0.7); 20_000]].concat(), &backlog);
         let marks =
             Marks { free: 12_000.0, floor: 8800.0, repair_budget: 4600.0, ..Marks::default() };
-        let backlog = Backlog::default();
         let mut selection = Selection::beside(&backlog);
         selection.pick_for_space(&all, 5600.0, 2300.0, 0.9);
         selection.pick_for_repair(all[20_000..].iter(), marks);

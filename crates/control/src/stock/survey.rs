@@ -1,6 +1,6 @@
 //! What the stewards have counted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_map::Survey;
@@ -12,6 +12,10 @@ use crate::state::{Kind, State};
 pub(crate) struct Findings {
     /// The version in which it began.
     pub name: MapVersion,
+    /// It counts no records of shards that had left their stewards by then.
+    pub is_exact: bool,
+    /// What each steward has told.
+    parts: BTreeMap<Incarnation, Vec<(SegmentId, u32)>>,
     /// By segment id.
     live: Vec<u32>,
     /// By segment id: the steward that reported the most at once, and how much.
@@ -29,6 +33,8 @@ impl Findings {
         Self {
             opened: state.tally.segments_opened,
             name: state.map.version,
+            is_exact: state.map.globals.cleaning.is_exact,
+            parts: BTreeMap::new(),
             live: vec![0; state.map.segments.len()],
             movers: vec![Default::default(); state.map.segments.len()],
             shards: BTreeSet::new(),
@@ -40,6 +46,7 @@ impl Findings {
         for &(shard, bytes) in &survey.shards {
             self.live_bytes += if self.shards.insert(shard) { bytes } else { 0 };
         }
+        self.parts.entry(from).or_default().extend(&survey.live);
         for &(id, bytes) in &survey.live {
             if let Some(live) = self.live.get_mut(id.index()) {
                 *live = live.saturating_add(bytes);
@@ -67,6 +74,15 @@ impl Findings {
     /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
     pub fn mover(&self, id: SegmentId) -> Option<Incarnation> {
         self.movers.get(id.index()).filter(|(bytes, _)| *bytes > 0).map(|(_, steward)| *steward)
+    }
+
+    /// The bytes that these stewards have in each segment, by its id. It is empty if they are none.
+    pub fn held_by(&self, stewards: &BTreeSet<Incarnation>) -> Vec<u32> {
+        let mut held = vec![0_u32; if stewards.is_empty() { 0 } else { self.live.len() }];
+        for (id, bytes) in stewards.iter().filter_map(|id| self.parts.get(id)).flatten() {
+            held.get_mut(id.index()).into_iter().for_each(|sum| *sum = sum.saturating_add(*bytes));
+        }
+        held
     }
 
     /// What was counted in a segment that is older than the survey.

@@ -2,6 +2,7 @@
 
 mod cleaning;
 mod crowding;
+mod distant;
 mod elections;
 mod failures;
 mod first_tables;

@@ -99,6 +99,16 @@ impl Node {
         self.steward.slowness = least;
     }
 
+    /// From now on each of its passes first waits for `lag`, or for `count` if it has got a shard since the last.
+    pub fn is_distant(&mut self, lag: Duration, count: Duration) {
+        self.steward.waits = (lag, count);
+    }
+
+    /// From now on it relocates at most so many records in a second.
+    pub fn relocates(&mut self, per_second: f64) {
+        self.steward.most_moved = Some(per_second);
+    }
+
     pub fn has_log(&self) -> bool {
         self.steward.has_log()
     }

@@ -6,6 +6,8 @@
 //!
 //! A large pool has millions of zones, so nothing goes over them all.
 
+use std::cmp::Reverse;
+
 use hotshard_format::Fingerprint;
 use hotshard_format::batch::USUAL_UPDATE;
 use hotshard_format::ids::{SegmentId, ShardId};
@@ -348,13 +350,21 @@ impl Inventory {
         segments.iter().flat_map(|&id| self.used_zones(id))
     }
 
-    /// The zones of these victims that have a list, in the opposite order.
+    /// The zones of these victims that have a list, the first to be emptied last.
     pub fn zones_to_empty(&mut self, victims: &[SegmentId]) -> Vec<ZoneId> {
         self.take_in_notes();
         let listed = self.used_in(victims).filter(|(_, zone)| zone.list.is_some());
         let mut zones = Vec::from_iter(listed.map(|(id, _)| id));
         zones.reverse();
+        self.put_lightest_last(&mut zones);
         zones
+    }
+
+    /// The victims with the least in them are emptied first. A steward that falls behind then holds up few of them, and
+    /// those are mostly its own.
+    pub fn put_lightest_last(&self, zones: &mut [ZoneId]) {
+        let live = |id: &SegmentId| self.accounts.get(id.index()).map_or(0, |it| it.sums.live);
+        zones.sort_by_key(|(id, _)| Reverse(live(id)));
     }
 
     /// How many records the lists of these victims have, and how many bytes are live in them.

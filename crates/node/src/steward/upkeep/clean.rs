@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::context::asker::Waiter;
 use crate::pace::Every;
 use crate::steward::log::Log;
-use crate::steward::log::inventory::{Inventory, Item};
+use crate::steward::log::inventory::Inventory;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
@@ -33,8 +33,6 @@ use crate::steward::upkeep::victims::Victims;
 const FETCHES: u32 = 256;
 /// All is counted anew once one part in this many of the inventory is a surplus, which shards leave as they go.
 const SURPLUS_SHARE: u64 = 12;
-/// The pages that a shortage walks in a fifth of a second.
-const SHORT_WALK: u64 = 64_000;
 const SAMPLE: usize = 1024;
 const REVIEW: Duration = Duration::from_millis(2);
 /// While only the pace holds relocations back, no shard can become clean, and reviews are this much rarer.
@@ -170,9 +168,7 @@ impl Cleaner {
         }
         let Some(pass) = self.pass else { return };
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
-        if !(self.moves.has_unbegun()
-            && self.queue.is_empty()
-            && self.effort.has_room(log, ctx.now))
+        if !(self.moves.has_listed() && self.queue.is_empty() && self.effort.has_room(log, ctx.now))
         {
             self.review.hasten(period);
         }
@@ -180,7 +176,16 @@ impl Cleaner {
             return self.end(ctx, pass);
         }
         self.moves.log_some(ctx, (shards, log, writes));
-        while self.step(ctx, (shards, log, writes)).is_some() {}
+        // A pass can be cut short only once all is counted, so no walk waits for relocations.
+        while self.walk(ctx, shards, &mut log.inventory).is_some() {}
+        if self.queue.is_empty() && self.fetches == 0 {
+            self.moves.end_walk(&mut log.inventory);
+        }
+        while self.moves.has_listed()
+            && !log.segments.are_for_puts(ctx)
+            && self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes)).is_some()
+        {
+        }
         ctx.wake_at(ctx.now + period);
     }
 
@@ -210,9 +215,8 @@ impl Cleaner {
         };
         let survey = cleaning.survey;
         let is_new = survey.is_some_and(|name| name > self.surveyor.name);
-        let pages = shards.all().map(|shard| u64::from(shard.index.pages())).sum();
         let is_exact = aim == Aim::Forfeit
-            || is_new && (cleaning.is_exact || needs_exact_count(ctx.map.globals.space, pages));
+            || is_new && (cleaning.is_exact || ctx.map.globals.space == Space::Full);
         let walks = lacks_lists
             || has_surplus(shards, inventory, is_exact)
             || shards.all().any(|shard| is_unsteady(ctx, shard));
@@ -270,12 +274,13 @@ impl Cleaner {
         }
     }
 
-    /// Begins some relocations, or else takes the next page.
-    fn step(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) -> Option<()> {
-        if self.moves.has_unbegun() {
-            (!log.segments.are_for_puts(ctx)).then_some(())?;
-            return self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes));
-        }
+    /// Takes the next page.
+    fn walk(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        inventory: &mut Inventory,
+    ) -> Option<()> {
         let id = *self.queue.last()?;
         if self.fetches >= FETCHES || !self.effort.is_due(ctx) {
             return None;
@@ -287,7 +292,7 @@ impl Cleaner {
         let mut walk = shard.cleaning.progress.walk;
         let next = walk.next(ctx, shard, Waiter::Cleaner);
         match next {
-            Next::Page(page) => self.visit(ctx, shard, &mut log.inventory, page),
+            Next::Page(page) => self.visit(ctx, shard, inventory, page),
             Next::Fetching(page) => {
                 self.fetches += 1;
                 shard.cleaning.progress.awaited.insert(page);
@@ -469,7 +474,7 @@ impl Cleaner {
             for part in
                 slot.parts().filter(|it| !it.is_lost() && self.victims.is_taken(it.segment()))
             {
-                self.moves.add(Item::new(shard.id, part));
+                self.moves.meet(part.segment());
             }
         });
     }
@@ -487,12 +492,6 @@ impl Cleaner {
         });
         self.surveyor.answer(counted, &slack, inventory);
     }
-}
-
-/// A survey on which the verdict of a full pool rests bears no surplus. But puts that wait for victims should not
-/// wait for a long walk of the index's `pages` too.
-fn needs_exact_count(space: Space, pages: u64) -> bool {
-    space == Space::Full || space == Space::Tight && pages <= SHORT_WALK
 }
 
 /// Whether the inventory holds too much beyond the shards' own records.
@@ -556,12 +555,5 @@ mod tests {
                 assert_eq!(ctx.counters.search_steps, steps);
             }
         }
-    }
-
-    #[test]
-    fn a_large_index_is_not_counted_anew_while_puts_wait_for_victims() {
-        let is_exact = |space| [1, 1_600_000].map(|it| needs_exact_count(space, it));
-        assert_eq!(is_exact(Space::Tight), [true, false]);
-        assert_eq!(is_exact(Space::Full), [true; 2]);
     }
 }

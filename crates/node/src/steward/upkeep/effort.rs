@@ -22,7 +22,7 @@ const RECORD: u64 = GENTLE / 50_000;
 /// distant pool would get each pass as one burst, which clients' writes wait behind.
 const MOST_LAG: f64 = 1.0 / 3.0;
 /// No pass is overdue before this long, or before so many times those round trips.
-const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
+const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 2);
 /// The least multiples at any time, while replicas are missing and while puts wait.
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 1.0;
@@ -126,9 +126,10 @@ impl Effort {
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
-    /// Whether the pass has had twice its time, and so long that ending it costs little beside that.
+    /// Whether the pass has had its time, and so long that ending it costs little beside that.
     pub fn is_overdue(&self, now: Moment) -> bool {
-        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.under_way.lag() * OVERDUE.1)
+        let lag = self.under_way.lag();
+        now - self.began > (self.given + lag).max(OVERDUE.0).max(lag * OVERDUE.1)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.

@@ -50,7 +50,9 @@ struct Group {
 
 #[derive(Default)]
 pub struct Moves {
-    /// The victims' zones, and the records from those or from a walk that come next.
+    /// The victims in which a walk has met records, until it is over.
+    met: FxHashSet<SegmentId>,
+    /// The victims' zones, the next last, and the records from those that come next.
     zones: Vec<ZoneId>,
     found: VecDeque<Item>,
     reading: VecDeque<Group>,
@@ -63,22 +65,41 @@ impl Moves {
         Self { zones: inventory.zones_to_empty(victims), ..Self::default() }
     }
 
-    pub fn add(&mut self, item: Item) {
-        self.found.push_back(item);
+    /// Takes note that a walk has given the inventory a record in this victim.
+    pub fn meet(&mut self, victim: SegmentId) {
+        self.met.insert(victim);
+    }
+
+    /// Takes in what the walk has met. Only now are neighbours read together, and is it known which victims are light.
+    pub fn end_walk(&mut self, inventory: &mut Inventory) {
+        if self.met.is_empty() {
+            return;
+        }
+        self.zones.retain(|(segment, _)| !self.met.contains(segment));
+        self.found.retain(|item| !self.met.contains(&item.segment));
+        let mut met = Vec::from_iter(self.met.drain());
+        met.sort_unstable();
+        self.zones.splice(..0, inventory.zones_to_empty(&met));
+        inventory.put_lightest_last(&mut self.zones);
+    }
+
+    pub fn has_listed(&self) -> bool {
+        !(self.found.is_empty() && self.zones.is_empty())
     }
 
     pub fn has_unbegun(&self) -> bool {
-        !(self.found.is_empty() && self.zones.is_empty())
+        self.has_listed() || !self.met.is_empty()
     }
 
     /// The segments that have records whose relocation has not begun.
     pub fn unfinished(&self) -> FxHashSet<SegmentId> {
-        let listed = self.zones.iter().map(|(segment, _)| *segment);
+        let listed = self.zones.iter().map(|(segment, _)| *segment).chain(self.met.iter().copied());
         listed.chain(self.found.iter().map(|item| item.segment)).collect()
     }
 
     /// Begins nothing more in segments that are not `wanted`.
     pub fn retain(&mut self, wanted: impl Fn(SegmentId) -> bool) {
+        self.met.retain(|segment| wanted(*segment));
         self.zones.retain(|(segment, _)| wanted(*segment));
         self.found.retain(|item| wanted(item.segment));
     }
@@ -246,7 +267,7 @@ mod tests {
     use super::*;
     use crate::steward::with_tables;
 
-    /// A walk finds each record in another victim, so its groups have one record each.
+    /// Where victims have few of a steward's records, its groups have one record each.
     #[test]
     fn a_poll_is_bounded_in_records_and_not_in_groups() {
         let (mut moves, (mut shards, mut writes)) = (Moves::default(), Default::default());

@@ -6,9 +6,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
 
+#[derive(Default)]
 struct Queued {
-    /// The map in which this node first saw it so.
-    seen: MapVersion,
     /// The number of the first pass that has kept it. All later ones do, since they may have shards that were not in that.
     taken: Option<u64>,
 }
@@ -23,7 +22,7 @@ impl Victims {
     /// Follows one segment's row in the map, and says whether it has left the queue.
     pub fn follow(&mut self, ctx: &Context, id: SegmentId) -> bool {
         if ctx.map.segment(id).is_some_and(|row| row.state.is_victim()) {
-            self.all.entry(id).or_insert(Queued { seen: ctx.map.version, taken: None });
+            self.all.entry(id).or_default();
             return false;
         }
         self.all.remove(&id).is_some()
@@ -71,12 +70,10 @@ impl Victims {
             .any(|row| row.state == SegmentState::Forfeit)
     }
 
-    /// Takes all for a pass, and gives them with the oldest first. Every steward so empties the same ones first.
+    /// Takes all for a pass.
     pub fn take(&mut self, pass: u64) -> Vec<SegmentId> {
         self.all.values_mut().for_each(|it| _ = it.taken.get_or_insert(pass));
-        let mut all = Vec::from_iter(self.ids());
-        all.sort_unstable_by_key(|id| (self.all[id].seen, *id));
-        all
+        self.taken()
     }
 
     /// Whether a victim that no report has had would be in the next, if the pass left these for later.

@@ -1,5 +1,6 @@
 //! A model node's log, its part in cleaning, and the repair of its tables.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ struct Pass {
     left: f64,
     found: usize,
     steps: u32,
+    wait: Duration,
     searched: u32,
     victims: BTreeSet<SegmentId>,
     to_move: Vec<usize>,
@@ -40,6 +42,11 @@ pub struct Steward {
     pub is_stuck: bool,
     /// The least time that a whole pass takes.
     pub slowness: Duration,
+    /// What each pass waits for, and what one with a new shard does.
+    pub waits: (Duration, Duration),
+    has_new_shard: bool,
+    /// The most records that it relocates in a second.
+    pub most_moved: Option<f64>,
     /// The steps of its search for an awaited slot's record in each pass, and how many of them it can take.
     pub search: (u32, u32),
     /// With the number of records in each.
@@ -77,6 +84,7 @@ impl Steward {
                 let is_new = self.shards.insert(*id);
                 self.unwritten.take_if(|_| is_new);
                 self.is_wanted |= is_new;
+                self.has_new_shard |= is_new;
             }
             Change::Shard(id, _) => _ = self.shards.remove(id),
             Change::Segment(id, Some(row)) if Some(row.state) == me.map(SegmentState::Open) => {
@@ -220,9 +228,14 @@ impl Steward {
         let Some(mut pass) = self.pass.take() else {
             if std::mem::take(&mut self.is_wanted) || cleaning.queued > self.cleaned.0 {
                 self.pass = Some(self.begin_pass(map, world));
+                self.has_new_shard = false;
             }
             return self.survey(map, world);
         };
+        if let Some(wait) = pass.wait.checked_sub(STEP) {
+            self.pass = Some(Pass { wait, ..pass });
+            return None;
+        }
         if pass.searched < self.search.0 && !pass.victims.is_empty() {
             if pass.searched < self.search.1 {
                 pass.searched += 1;
@@ -263,10 +276,13 @@ impl Steward {
         let victims = BTreeSet::from_iter(victims.map(|(id, _)| id));
         let all = self.records(map, world).take_while(|_| !victims.is_empty());
         let mut to_move = Vec::from_iter(all.filter(|(.., id)| victims.contains(id)));
-        to_move.sort_by_key(|(.., id)| *id);
+        let mut counts: BTreeMap<_, u32> = BTreeMap::new();
+        to_move.iter().for_each(|(.., id)| *counts.entry(*id).or_default() += 1);
+        to_move.sort_by_key(|(.., id)| (Reverse(counts[id]), *id));
         let to_move = Vec::from_iter(to_move.into_iter().map(|(_, key, _)| key));
-        let found = to_move.len();
-        Pass { as_of: map.version, left: 1.0, found, steps: 0, searched: 0, victims, to_move }
+        let (found, as_of) = (to_move.len(), map.version);
+        let wait = if self.has_new_shard { self.waits.1 } else { self.waits.0 };
+        Pass { as_of, left: 1.0, found, steps: 0, wait, searched: 0, victims, to_move }
     }
 
     fn relocate(&mut self, pass: &mut Pass, map: &Map, world: &mut World) {
@@ -279,6 +295,7 @@ impl Steward {
         pass.left = pass.left.max((keys.len() as f64 - 1.0) / pass.found.max(1) as f64);
         let speed = (1.0 / map.globals.cleaning.usual_pass().as_secs_f64()).clamp(least, fastest);
         let most = 1.0 / self.slowness.as_secs_f64();
+        let most = self.most_moved.map_or(most, |records| records / pass.found as f64);
         pass.left -= speed.min(most) * STEP.as_secs_f64();
         let later = (pass.left * pass.found as f64) as usize;
         keys.retain(|key| *key < world.records.homes.len());
