@@ -93,12 +93,6 @@ impl Excuses {
         }
     }
 
-    /// For how long puts have had no room so far.
-    pub fn time_without_room(&self, now: Nanos) -> Nanos {
-        let lacks = |it: &&(_, _, _)| matches!(it.0, Trouble::Short(space) if !space.has_room());
-        self.troubles.iter().filter(lacks).map(|&(_, from, until)| until.min(now) - from).sum()
-    }
-
     pub fn ids_are_rationed(&mut self, are: bool, now: Nanos) {
         follow(&mut self.rations, are, now);
     }

@@ -113,8 +113,6 @@ impl World {
         self.run_for(span / 2)?;
         let before = self.counters();
         self.run_for(span - span / 2)?;
-        let stopped = self.faults.excuses.time_without_room(self.now());
-        self.tally.add("milliseconds with no room under load", stopped / MILLI);
         self.tally.figures.span = span;
         self.tally.figures.counters = self.counters().zip(&first, u64::saturating_sub);
         let counted = self.counters().zip(&before, u64::saturating_sub);

@@ -90,8 +90,8 @@ impl Supervisor {
             victim.debtors().for_each(|id| _ = ages.entry(id).or_insert(age));
             (2 * ages.len() > stewards).then_some(age)
         });
-        let overdue = (view.map.globals.cleaning.usual_pass() * LAG.0)
-            .max(usual.unwrap_or_default() * LAG.1);
+        let overdue =
+            (view.map.globals.cleaning.usual_pass() * LAG.0).max(usual.unwrap_or_default() * LAG.1);
         backlog.most_are_idle = usual.is_none();
         backlog.laggards.extend(ages.into_iter().filter(|it| it.1 > overdue).map(|it| it.0));
         overdue

@@ -142,31 +142,3 @@ fn victims_are_freed_while_shards_never_stop_moving() {
         [overwrites, restless_shards].map(|script| assert_passes(2, script).counts);
     assert!(restless["segments freed"] * 2 > calm["segments freed"], "{restless:#?}");
 }
-
-fn env(name: &str, or: u64) -> u64 { std::env::var(name).map_or(or, |it| it.parse().unwrap()) }
-
-/// The stewards have too little memory for their inventories, so most passes walk. Shards have moved, and then one steward's
-/// port lets out too little for its share of the cleaning.
-fn narrow_steward(seed: u64) -> Plan {
-    let mut plan = overwrites(seed);
-    (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (6, 6, 48);
-    (plan.setup.segment_bytes, plan.setup.region_bytes) = (64 << 10, env("REGION", 12 << 20));
-    (plan.setup.network, plan.setup.latency) = (Some(Network::QUIET), 500 * MICRO);
-    (plan.setup.node_memory, plan.setup.first_buckets) = (env("MEM", 100_000), 32);
-    (plan.load.keys, plan.load.hot_keys) = (env("KEYS", 6500) as _, env("KEYS", 6500) as _);
-    (plan.load.most_value_bytes, plan.load.filled_percent) = (3000, 100);
-    (plan.load.rate, plan.load.span) = (env("RATE", 500), env("SPAN", 25) * SECOND);
-    let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
-    plan.scenes = Vec::from_iter((0..env("MOVES", 12)).map(|nth| at(100 * nth, Who::AnyNode, &moved)));
-    let rates = Rates { outward: env("KBIT", 3000) * 1000, ..Rates::WIDE };
-    let narrow = Fault::Narrow { rates, span: plan.load.span - 2 * SECOND };
-    let idle = Fault::Load(Loader { under_way: 0, value_bytes: 1, span: plan.load.span });
-    plan.scenes.push(at(2000, Who::Host(Host::Node(0)), &[narrow, idle].map(|it| (0, Who::Subject, it))));
-    plan
-}
-
-#[test]
-fn probe() {
-    let tally = assert_passes(env("SEEDS", 1), narrow_steward);
-    eprintln!("{:?}", Vec::from_iter(tally.counts.iter().filter(|(k, _)| ["room", "reloc", "pages_w", "TRYA", "UNKN", "records", "freed", "reshap", "evict"].iter().any(|it| k.contains(it)))));
-}

@@ -526,10 +526,43 @@ fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
 mod tests {
     use hotshard_format::ids::ServerId;
     use hotshard_format::slot::Slot;
-    use hotshard_map::{Change, Extent, Segment, SegmentState, Server};
+    use hotshard_format::table::positions_in;
+    use hotshard_map::{Change, Extent, Segment, SegmentState, Server, Tables};
 
     use super::*;
     use crate::steward::shard::with_tables;
+
+    /// Its log has no room, so it moves nothing. The walk meets its one record on the first of many pages.
+    #[test]
+    fn a_steward_that_is_behind_lets_go_of_the_victims_in_which_it_has_nothing() {
+        let (ctx, mut cleaner) = (&mut with_tables([]), Cleaner::default());
+        let (mut shards, mut log, mut writes) = <(Shards, Log, _)>::default();
+        let mut row = ctx.shard(ShardId(0)).clone();
+        row.tables =
+            Tables::new(row.tables.born, 4096, [Extent { server: ServerId(1), offset: 0 }]);
+        let mut shard = ShardState::new(ShardId(0), &row, true);
+        ctx.map.change(Change::Shard(shard.id, row));
+        for page in 0..shard.index.pages() {
+            let slots = vec![Slot::UNUSED; positions_in(shard.index.page_range(page)).len()];
+            shard.index.install_page(page, &slots);
+        }
+        shard.index.set(0, Slot::in_batch(7, 0, 64, false).placed(SegmentId(0), 64));
+        shards.insert(shard);
+        ctx.map.settings.segment_bytes = 1 << 20;
+        (ctx.map.version, ctx.map.globals.cleaning.queued) = (MapVersion(1), MapVersion(1));
+        for id in [0, 1].map(SegmentId) {
+            let (born, replicas) = Default::default();
+            let row = Segment { born, replicas, state: SegmentState::Victim };
+            ctx.map.change(Change::Segment(id, Some(row)));
+            cleaner.follow_segment(ctx, &mut log.inventory, id);
+        }
+        while ctx.proposals.is_empty() && ctx.now < Moment(0) + Duration::from_secs(1) {
+            (ctx.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(1));
+            cleaner.poll(ctx, (&mut shards, &mut log, &mut writes));
+        }
+        let cleaned = Proposal::Cleaned { as_of: MapVersion(1), victims: vec![SegmentId(1)] };
+        assert_eq!(ctx.proposals, [cleaned]);
+    }
 
     #[test]
     fn a_search_counts_only_while_it_gets_further_than_before_in_its_pass() {
