@@ -131,10 +131,12 @@ impl Marks {
         let for_failover = (reserve + demand.rate * FAILOVER_SECONDS).min(most);
         // With a failure's share free, its repair waits for no cleaning, and victims are no denser after it than before.
         // The repair leaves only what it takes for each steward to open a segment.
-        let cushion = at_risk.map_or(reserve / 2.0, |share| for_failover + capacity * share);
+        let for_loss = capacity * at_risk.unwrap_or(0.0);
+        let cushion = at_risk.map_or(reserve / 2.0, |_| for_failover + for_loss);
         let floor = (lead + queued).max(reserve / 3.0).min(capacity / REPAIR_SHARE as f64).max(1.0);
         let affordable = (garbage * FREE_SHARE).max(garbage + live - live / SPARSE);
-        let head_start = (cushion.max(lead) + queued.min(most)).min(affordable);
+        let head_start = (cushion.max(lead) + queued.min(most)).min(for_loss.max(2.0 * most));
+        let head_start = head_start.min(affordable);
         // Whatever it costs, puts need their lead beside the queue's room, and twins some room above their floor.
         let needed = lead.max(if at_risk.is_none() { floor + reserve / 8.0 } else { 0.0 });
         let head_start = head_start.max(needed + queued.min(lead));

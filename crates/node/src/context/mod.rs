@@ -97,6 +97,8 @@ pub struct Context {
     pub counters: Counters,
     pub scheduler: Scheduler,
     pub background: Budget,
+    /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
+    pub callers_held: Moment,
     /// The steward has had nothing left over at some time since the last round.
     pub has_caught_up: bool,
     /// The earliest time that any part asked for in this poll.
@@ -120,6 +122,7 @@ impl Context {
             now: Moment::default(),
             missed: MissedTime::default(),
             last_pool_round: Moment::default(),
+            callers_held: Moment::default(),
             gathering: Duration::ZERO,
             pool_is_due: false,
             wall: NotAhead::default(),

@@ -8,8 +8,12 @@ use crate::background::Class;
 use crate::channel::control::{Aim, Control, Sample};
 use crate::context::Context;
 
-/// The bounds on a read or a write. A lookup on the same link waits for at most one of them from each twin.
+/// The bounds on a write. A lookup on the same link waits for at most one of them from each twin.
 pub const PIECES: (usize, usize) = (16 << 10, 64 << 10);
+/// Each twin has one read at a time. That has a piece for each such part of the shortest round trip, so it delays
+/// lookups little beside their distance.
+const TRIP_FOR_PIECE: Duration = Duration::from_millis(1);
+const MOST_PIECES: usize = 16;
 /// The queue that copying may make. It is under that of the logs, so their appends win a link that is full.
 const TARGET: Duration = Duration::from_millis(5);
 
@@ -17,6 +21,7 @@ const TARGET: Duration = Duration::from_millis(5);
 pub struct Flow {
     window: Control,
     pub in_flight: usize,
+    shortest: Option<Duration>,
 }
 
 impl Flow {
@@ -24,9 +29,13 @@ impl Flow {
         self.window.size().clamp(PIECES.0, PIECES.1)
     }
 
-    /// Each twin that is under way reads one piece at a time.
+    pub fn longest_read(&self) -> usize {
+        let pieces = self.shortest.unwrap_or_default().div_duration_f64(TRIP_FOR_PIECE) as usize;
+        self.window.size().clamp(PIECES.0, PIECES.1 * pieces.clamp(1, MOST_PIECES))
+    }
+
     pub fn twins_at_once(&self) -> usize {
-        1 + self.window.size() / PIECES.1
+        1 + self.window.size() / self.longest_read().max(PIECES.1)
     }
 
     /// Whether the window and the node's budget have room for another piece.
@@ -44,6 +53,7 @@ impl Flow {
 
     pub fn answered(&mut self, ctx: &Context, completed: usize, began: Moment) {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
+        self.shortest = Some(self.shortest.map_or(round_trip, |it| it.min(round_trip)));
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
         let target = TARGET + ctx.gathering + 2 * ctx.lag;
         let aim = Aim { target, burst: PIECES.1, share: 0, is_greedy: true };

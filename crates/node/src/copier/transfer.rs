@@ -78,9 +78,9 @@ impl Transfer {
     }
 
     pub fn poll(&mut self, ctx: &mut Context, flow: &mut Flow) -> Option<Outcome> {
-        self.read(ctx, flow.piece());
+        self.read(ctx, flow);
         while self.write(ctx, flow).is_some() {
-            self.read(ctx, flow.piece());
+            self.read(ctx, flow);
         }
         match self.stage {
             Stage::Sent if self.writes.is_empty() => Some(Outcome::Written),
@@ -91,10 +91,10 @@ impl Transfer {
     }
 
     /// Reads on until it has a piece, so that the writes set the pace.
-    fn read(&mut self, ctx: &mut Context, piece: usize) {
+    fn read(&mut self, ctx: &mut Context, flow: &Flow) {
         let room = self.reader.servers().next().map_or(0, |source| ctx.pool.room(source));
-        self.reader.longest_read = room.clamp(PIECES.0, piece) as u32;
-        while self.stage == Stage::Reading && self.unsent.len() < piece {
+        self.reader.longest_read = room.clamp(PIECES.0, flow.longest_read()) as u32;
+        while self.stage == Stage::Reading && self.unsent.len() < flow.piece() {
             match self.reader.next(ctx) {
                 // The map drops the twin of a segment that is lost or freed.
                 None | Some(Found::Lost | Found::Freed) => return,

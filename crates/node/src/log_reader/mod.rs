@@ -318,7 +318,8 @@ impl LogReader {
         let footed = footer.map(|it| it.end.saturating_sub(self.at.offset));
         let ahead = match footed {
             Some(left @ 1..) if is_first => left.saturating_add(CHUNKS.0),
-            _ if is_under_way && is_first => CHUNKS.1,
+            _ if is_under_way && is_first && self.is_hurried => CHUNKS.1,
+            _ if is_under_way && is_first => CHUNKS.1.max(self.longest_read),
             _ => CHUNKS.0,
         };
         let (room, first) = (self.room(ctx), (which, 0, length.max(ahead)));

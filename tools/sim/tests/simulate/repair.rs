@@ -140,3 +140,25 @@ fn segments_are_cleaned_while_they_are_copied_in_a_pool_with_little_room() {
         plan
     });
 }
+
+/// The MB that three nodes copy in the first second after a server with 150 MB has restarted.
+fn copied_over(network: Network) -> u64 {
+    let tally = assert_passes(2, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.servers, plan.setup.shards, plan.setup.first_buckets) = (4, 6, 64);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (4 << 20, 200 << 20);
+        (plan.setup.network, plan.setup.latency) = (Some(network), 2 * MILLI);
+        (plan.load.keys, plan.load.most_value_bytes, plan.load.overfull) = (1200, 100_000, true);
+        (plan.load.rate, plan.load.hurried_percent, plan.load.span) = (20, 0, 1300 * MILLI);
+        plan.scenes = vec![at(300, server(0), &[(0, Who::Subject, crash(10))])];
+        plan
+    });
+    tally.figures.counters.repaired_bytes / 2_000_000
+}
+
+#[test]
+fn repair_is_not_bound_by_long_round_trips() {
+    let far = Network { round_trip: 10 * MILLI, round_trip_p99: 40 * MILLI, ..Network::QUIET };
+    let copied = copied_over(far);
+    assert!(copied > 1000, "{copied} MB");
+}

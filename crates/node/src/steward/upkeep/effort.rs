@@ -27,6 +27,8 @@ const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 2);
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 1.0;
 const SHORTAGE: f64 = 16.0;
+/// For how long after callers were held back it borrows nothing. That spans many of their bursts.
+const GIVE_WAY: Duration = Duration::from_millis(250);
 /// How many of the log's windows may be under way: at any time, and for what the free space calls for. A relocation takes
 /// three round trips and goes ahead of clients' writes, so it has a third of this many shares of a full link.
 const WINDOWS: [usize; 2] = [1, 4];
@@ -120,7 +122,8 @@ impl Effort {
             (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
         };
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
-        ctx.background.assure(Class::Cleaning, rate(multiple), self.aim == Aim::Repair);
+        let borrows = self.aim == Aim::Repair && ctx.now - ctx.callers_held > GIVE_WAY;
+        ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
@@ -222,6 +225,21 @@ mod tests {
             moved.push(effort.records);
         }
         assert!(moved.windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
+    }
+
+    #[test]
+    fn a_repair_gives_way_to_callers_but_never_stops() {
+        let holding_over = |bearable| {
+            repaired(|ctx, records| {
+                if records > bearable {
+                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
+                }
+            })
+        };
+        assert_eq!(
+            [holding_over(0), holding_over(150)].map(|it| (12..=15).contains(&it)),
+            [true; 2]
+        );
     }
 
     #[test]
