@@ -50,6 +50,7 @@ pub struct Status {
     /// while data is lost.
     pub era: Option<Era>,
     pub era_began: MapVersion,
+    pub import: hotshard_map::Import,
     /// The ledgers for which changes are kept, whether or not they run.
     pub ledgers: u32,
     /// The prefixes of those that may have values from before this era, and of those that were restored.
@@ -110,6 +111,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Only the leader knows it, once the process has answered.
     pub release: Option<Release>,
+    /// When the certificate of its Redis port expires, in seconds since 1970.
+    pub certificate_expires: Option<i64>,
     pub rack: Option<Rack>,
     pub state: MemberState,
     pub alive: bool,
