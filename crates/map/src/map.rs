@@ -16,7 +16,7 @@ use crate::{
     Shard, Twin,
 };
 
-/// A pool with fewer segments than this keeps its tables wide.
+/// A pool with fewer segments than this keeps all but the smallest tables wide.
 const FEW_SEGMENTS: u64 = 128;
 
 /// What is fixed when a cluster is created.
@@ -255,11 +255,12 @@ impl Map {
 
     /// Whether the pool can spare the room for every shard to have narrow tables of this size. They may take two fifths
     /// of it, which is their share with tiny values in a pool that is 70% live. A pool of few segments already
-    /// loses over a fifth to its reserve and to open segments, so it spares none.
+    /// loses over a fifth to its reserve and to open segments, so it spares only the one segment that any tables take.
     pub fn affords_narrow(&self, buckets: u32) -> bool {
         let pool: u64 = self.servers.values().map(|server| server.region_bytes).sum();
-        2 * u64::from(self.settings.shards) * u64::from(buckets) * BUCKET_BYTES <= pool / 5 * 2
-            && pool / 2 >= FEW_SEGMENTS * u64::from(self.settings.segment_bytes)
+        let tables = u64::from(self.settings.shards) * u64::from(buckets) * BUCKET_BYTES;
+        let segment = u64::from(self.settings.segment_bytes);
+        tables <= pool / 5 && (tables <= segment || pool / 2 >= FEW_SEGMENTS * segment)
     }
 
     /// Every segment, with its id.
