@@ -19,9 +19,8 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         let counts = |kind| matches!(kind, Kind::Segment | Kind::Tables);
         state.census.count(|kind, homes| counts(kind) && wanted(homes, map))
     };
-    let mut node_list = nodes(view, leader);
     // A ledger serves no requests, so it does not count as a node.
-    node_list.retain(|node| {
+    let (node_list, ledger_list): (Vec<_>, _) = nodes(view, leader).into_iter().partition(|node| {
         map.members[&node.incarnation].applicant.index_budget > 0
             || map.feed.ledgers.values().all(|ledger| ledger.node != node.incarnation)
     });
@@ -90,6 +89,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             matches!(racks[..], [one, other] if one == other)
         }),
         node_list,
+        ledger_list,
         server_list,
         healthy: false,
         problems: Vec::new(),

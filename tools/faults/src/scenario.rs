@@ -72,6 +72,8 @@ pub struct Shape {
     /// A ledger follows budgets that more clients spend from, and the run [ends in a power cut](crate::billing).
     /// It takes a C compiler.
     pub ledger: bool,
+    /// Processes can run `hotshard-next`, which lies beside the program.
+    pub upgrades: bool,
     /// It has secrets and users even on loopback, so that they can be changed.
     pub secured: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
@@ -92,6 +94,7 @@ impl Default for Shape {
             namespaces: false,
             slow_disks: false,
             ledger: false,
+            upgrades: false,
             secured: false,
             flags: BTreeMap::new(),
         }
@@ -162,6 +165,16 @@ pub enum Step {
     SaveDisk(Targets),
     RestoreDisk(Targets),
     WipeDisk(Targets),
+    /// Restarts these processes with a release, in turn and in good order.
+    Roll {
+        on: Targets,
+        to: crate::stage::Release,
+    },
+    /// `upgrade --finalize`, which must work, or must name the processes that are behind.
+    Finalize,
+    FailToFinalize,
+    /// Restarts each of these with the old release, which must be refused, and then with the new one.
+    FailToRollBack(Targets),
     /// Replaces the secrets and the Redis password in every process.
     Rotate,
     /// Heals the network, resumes what is paused and restarts what is dead.
