@@ -50,6 +50,9 @@ pub struct Args {
     /// Have each node answer as a Valkey Cluster, so that cluster clients connect
     #[arg(long)]
     emulate_cluster: bool,
+    /// The time from which a command goes into its node's SLOWLOG [default: 10ms]
+    #[arg(long, value_name = "DURATION")]
+    slow_log: Option<humantime::Duration>,
     /// How many shards the index has
     #[arg(long, value_name = "N", default_value_t = hotshard_cluster::SHARDS)]
     shards: u32,
@@ -84,6 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     spec.add_flags(Role::MemoryServer, args.delay_us.map(|delay| format!("--delay-us={delay}")));
     spec.add_flags(Role::MemoryServer, (!args.prefault.is_on()).then_some("--no-prefault"));
     spec.add_flags(Role::Node, args.emulate_cluster.then_some("--emulate-cluster"));
+    spec.add_flags(Role::Node, args.slow_log.map(|it| format!("--slow-log={it}")));
     let patience = spec.patience + Duration::from_secs(memory / SLOWEST_TAKING);
     let mut cluster = Cluster::launch(spec)?;
     if cluster.reused_folder() {

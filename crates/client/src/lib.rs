@@ -51,6 +51,7 @@ mod sets;
 mod shared;
 mod store;
 mod sync;
+mod waits;
 mod wakes;
 
 pub use config::{Config, JoinError};
@@ -85,5 +86,5 @@ pub use store::Store;
 pub use {
     hotshard_format::glob::Glob, hotshard_format::time::Moment,
     hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit,
-    hotshard_node::Version,
+    hotshard_node::Version, hotshard_node::Wait,
 };

@@ -18,6 +18,7 @@ use crate::metrics::Latencies;
 use crate::pile::Pile;
 use crate::queue::Parcel;
 use crate::sync::{AtomicBool, fence};
+use crate::waits::Waits;
 
 /// A change of phase is announced without a lock, so a waiter can miss it, and looks again this often.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub reader: OnceLock<Arc<Inlet>>,
     orders: Pile<Orders>,
     pub latencies: Latencies,
+    pub waits: Waits,
     status: ArcSwap<Status>,
     phase_changed: (Mutex<()>, Condvar),
     pub last_dial_error: ArcSwapOption<String>,
@@ -69,6 +71,7 @@ impl Shared {
             reader: OnceLock::new(),
             orders: Pile::default(),
             latencies: Latencies::default(),
+            waits: Waits::default(),
             status: ArcSwap::from_pointee(status),
             phase_changed: Default::default(),
             last_dial_error: ArcSwapOption::empty(),

@@ -169,6 +169,19 @@ impl Store {
         answer.recv_timeout(Duration::from_secs(1)).ok()
     }
 
+    /// From now on the node notes what requests that may take this long wait for.
+    #[doc(hidden)]
+    pub fn watch_waits(&self, slow: Duration) {
+        self.shared().waits.watch(slow);
+    }
+
+    /// What it has noted since the last call, each with the time at which it was seen to go on.
+    #[doc(hidden)]
+    #[inline]
+    pub fn take_waits(&self) -> impl Iterator<Item = (crate::Wait, crate::Moment)> {
+        self.shared().waits.take()
+    }
+
     /// Makes a [`Pipeline`]. `wake` runs on one of the library's threads, so it must be quick and not panic.
     pub fn pipeline(&self, wake: impl Fn() + Send + Sync + 'static) -> Pipeline {
         Pipeline::new(self.clone(), wake)

@@ -33,3 +33,4 @@ pub use node::departure::LAST_HAND_OVER;
 pub use node::detached::Note;
 pub use node::mirror::Mirror;
 pub use node::trouble::Trouble;
+pub use node::waits::{Awaited, Wait};

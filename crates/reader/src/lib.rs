@@ -42,7 +42,7 @@ pub use credit::{Account, Credit};
 pub use heat::Heat;
 pub use host::{Host, Reach};
 pub use lookups::{Answer, Asked, Kept, Lookups};
-pub use parcels::ParcelId;
+pub use parcels::{ParcelId, Source};
 pub use reader::{Draft, Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};
 #[doc(hidden)]

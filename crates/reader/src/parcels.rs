@@ -72,7 +72,7 @@ pub(crate) struct Want {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
+pub enum Source {
     Server(ServerId),
     Owner(Incarnation),
 }
@@ -307,6 +307,15 @@ impl Parcels {
         let of_servers = self.sent.values().filter(|sent| matches!(sent.to, Source::Server(_)));
         let awaited = of_servers.filter(|sent| !sent.parcel.wants.is_empty());
         awaited.map(|sent| sent.at).min().unwrap_or(Moment::NEVER)
+    }
+
+    /// The requests that were sent before this time and are still awaited, a few for each parcel.
+    pub fn sent_before(&self, time: Moment) -> impl Iterator<Item = (Key, Source, Moment)> {
+        const EACH: usize = 8;
+        let late = self.sent.values().filter(move |sent| sent.at <= time);
+        late.flat_map(|sent| {
+            sent.parcel.wants.iter().take(EACH).map(|it| (it.key, sent.to, sent.at))
+        })
     }
 
     /// The owners that owe a reply, each with when it was asked and whether any key still waits for it.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hotshard_client::{Done, Job, Moment, Pipeline, Store, UnixMillis, boot_nanos};
 
 use crate::driving::Driving;
+use crate::slow_log::SlowLog;
 use crate::standbys::{Endpoint, Standbys};
 
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
@@ -30,6 +31,8 @@ pub trait Backend {
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
+    /// Passes on what the node has seen late jobs wait for.
+    fn tell_waits(&self, _: &mut SlowLog) {}
     /// The Redis ports that take cluster clients, with this one first.
     fn standbys(&self) -> Vec<Endpoint> {
         Vec::new()
@@ -111,6 +114,10 @@ impl Backend for Embedded {
 
     fn wall(&self) -> UnixMillis {
         self.store.wall()
+    }
+
+    fn tell_waits(&self, log: &mut SlowLog) {
+        log.learn(self.store.take_waits());
     }
 
     fn memory(&self) -> u64 {

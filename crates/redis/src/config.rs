@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{env, fmt, fs, io};
 
 use crate::acl::{DEFAULT, Users};
@@ -34,6 +35,8 @@ pub struct Config {
     pub emulate_cluster: bool,
     /// The `host:port` that cluster clients are told to dial, if it is not the address that they reach this host at.
     pub advertise: Option<String>,
+    /// Commands that take this long go into `SLOWLOG`.
+    pub slow_log: Duration,
 }
 
 impl Config {
@@ -51,6 +54,7 @@ impl Config {
             max_clients: Self::MAX_CLIENTS,
             emulate_cluster: false,
             advertise: None,
+            slow_log: Duration::from_millis(10),
         }
     }
 

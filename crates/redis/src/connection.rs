@@ -22,6 +22,7 @@ use crate::replies::{Replies, Reply, Shape};
 use crate::resp::{Encoder, Parsed, Parser};
 use crate::schedule::{Schedule, Spares, Taken};
 use crate::slice::Slice;
+use crate::slow_log::SlowLog;
 use crate::stats::Stats;
 use crate::stream::Stream;
 use crate::waiting::Waiting;
@@ -43,6 +44,7 @@ pub struct Shared<B> {
     pub budget: Budget,
     pub census: Census,
     pub roster: Roster,
+    pub slow_log: SlowLog,
 }
 
 pub struct Connection {
@@ -191,6 +193,7 @@ impl Connection {
     pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         (self.is_costly, self.was_served, self.is_shrunk) = (false, true, false);
         self.collect(shared);
+        self.log_slow(shared, now);
         self.review_backlog(now);
         self.waiting.readable(self.readable, now);
         if self.wants_bytes() {
@@ -228,6 +231,7 @@ impl Connection {
     /// The second half of a turn: writes once.
     pub fn send(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         self.collect(shared);
+        self.log_slow(shared, now);
         if self.has_unsent() || self.replies.all_written() {
             shared.budget.end_favour(self.id);
         }
@@ -483,7 +487,7 @@ impl Connection {
 
     fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Moment) {
         let deadlines = self.waiting.deadlines(now);
-        let Shared { backend, facts, stats, spares, budget, census, roster } = shared;
+        let Shared { backend, facts, stats, spares, budget, census, roster, slow_log } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
         let (memory, mut slice) = (&|| backend.memory(), Slice::default());
         let standbys = &|| backend.standbys();
@@ -494,7 +498,7 @@ impl Connection {
             }
             let parsed = self.parser.parse(self.input.unread(), self.session.is_stranger());
             let Self { session, schedule, replies, .. } = self;
-            let server = Server { stats, facts, census, roster, memory, standbys };
+            let server = Server { stats, facts, census, roster, slow_log, memory, standbys };
             let mut context =
                 Context { session, schedule, replies, spares, server, wall, now, deadlines };
             let length = match parsed {
@@ -540,6 +544,22 @@ impl Connection {
         }
         self.is_costly |= slice.is_spent;
         stats.errors += std::mem::take(&mut self.replies.errors);
+    }
+
+    #[inline]
+    fn log_slow(
+        &mut self,
+        Shared { slow_log, roster, backend, .. }: &mut Shared<impl Backend>,
+        now: Moment,
+    ) {
+        let mut about = None;
+        while let Some(command) = self.replies.next_ended() {
+            if now - command.taken >= slow_log.threshold {
+                let (client, wall) =
+                    *about.get_or_insert_with(|| (&roster[&self.id], backend.wall()));
+                slow_log.add(command, client, (now, wall));
+            }
+        }
     }
 
     fn write(&mut self, stats: &mut Stats, now: Moment) {

@@ -249,6 +249,7 @@ impl<B: Backend> EventLoop<B> {
     fn take_completions(&mut self, now: Moment) {
         let mut completions = std::mem::take(&mut self.completions);
         self.shared.backend.drain(&mut completions);
+        self.shared.backend.tell_waits(&mut self.shared.slow_log);
         self.shared.census.hand_out(&mut completions, now);
         for (token, done) in completions.drain(..) {
             let (id, tag) = Connection::untangle(token);

@@ -34,6 +34,7 @@ mod resp;
 mod schedule;
 mod server;
 mod slice;
+mod slow_log;
 mod standbys;
 mod stats;
 mod stream;

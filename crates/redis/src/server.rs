@@ -15,6 +15,7 @@ use crate::config::{Config, Password, ServeError};
 use crate::connection::Shared;
 use crate::event_loop::{Credentials, EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::{Listener, open_files};
+use crate::slow_log::SlowLog;
 use crate::standbys::Standbys;
 use crate::stats::Stats;
 use crate::tls::{Signer, Tls};
@@ -37,6 +38,7 @@ pub fn serve(store: Store, config: Config) -> Result<Server, ServeError> {
     config.check(store.has_secret())?;
     let standbys = config.emulate_cluster.then(|| Standbys::follow(store.clone())).transpose()?;
     let has_secret = store.has_secret();
+    store.watch_waits(config.slow_log);
     let mut server =
         Server::start(config, |waker| Embedded::new(store, standbys, move || _ = waker.wake()))?;
     server.has_secret = has_secret;
@@ -67,7 +69,16 @@ impl Server {
         tracing::info!(%address, max_clients = facts.max_clients, "listening for Redis clients");
         let backend = backend(waker.clone());
         let (stats, spares, budget, census, roster) = Default::default();
-        let shared = Shared { backend, facts, stats, spares, budget, census, roster };
+        let shared = Shared {
+            backend,
+            facts,
+            stats,
+            spares,
+            budget,
+            census,
+            roster,
+            slow_log: SlowLog::new(config.slow_log),
+        };
         let mailbox = Arc::<Mailbox>::default();
         let event_loop = EventLoop::new(poll, listener, shared, mailbox.clone());
         let thread = thread::Builder::new().name("hotshard-redis".into()).spawn(|| {

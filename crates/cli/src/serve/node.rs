@@ -103,6 +103,9 @@ struct RedisArgs {
     /// The address that cluster clients are told to dial [default: the one that they reach this host at]
     #[arg(long, value_name = "HOST:PORT", requires = "emulate_cluster")]
     redis_advertise: Option<String>,
+    /// Keep the last commands that take this long, for SLOWLOG
+    #[arg(long, value_name = "DURATION", default_value = "10ms", value_parser = humantime::parse_duration)]
+    slow_log: Duration,
 }
 
 impl RedisArgs {
@@ -129,6 +132,7 @@ impl RedisArgs {
             max_clients: self.max_clients,
             emulate_cluster: self.emulate_cluster,
             advertise: self.redis_advertise.clone(),
+            slow_log: self.slow_log,
             ..hotshard_redis::Config::new(self.redis.unwrap_or(REDIS))
         };
         config.check(has_secret)?;

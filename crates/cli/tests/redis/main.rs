@@ -15,3 +15,4 @@ mod process;
 mod random;
 mod rig;
 mod rights;
+mod slow_log;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, RequestId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, RequestId, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
@@ -16,7 +16,7 @@ use super::{LARGE, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::context::purpose::Reader;
-use crate::{Answer, Done, Lookups};
+use crate::{Answer, Awaited, Done, Lookups};
 
 /// Asks for a key's slot, unless it has its answer. Returns false if there is nobody to ask now.
 #[inline]
@@ -58,6 +58,19 @@ pub fn refuse_stalled(ctx: &mut Context, lookups: &mut Lookups, patience: Durati
             ctx.counters.lookups_unavailable += 1;
         }
     }
+}
+
+/// The first open key of a batch, and what that waits for.
+pub fn awaited(ctx: &Context, lookups: &mut Lookups) -> Option<(Vec<u8>, Awaited<Incarnation>)> {
+    let part = (0..lookups.len()).find(|part| lookups.is_open(*part))?;
+    let steward = ctx.shard(lookups.fingerprint(part, &ctx.map.settings).shard()).placement.steward;
+    let awaited = match *lookups.asked(part)? {
+        asked if { asked.steward } != Incarnation::default() => Awaited::Steward(asked.steward),
+        // It has not been asked for.
+        asked if { asked.version } == MapVersion(0) => Awaited::Line(steward),
+        _ => Awaited::Pool(None),
+    };
+    Some((lookups.key(part).into(), awaited))
 }
 
 /// Asks about a key that seems to have expired, since only the steward's clock can end its life.

@@ -38,7 +38,7 @@ use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
+use crate::{Answer, Awaited, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
 const PART_BITS: u32 = 14;
@@ -118,6 +118,26 @@ impl Origin {
         self.jobs.iter().filter_map(|(_, running)| match &running.work {
             Work::Lookups(lookups) => Some((running.ticket, lookups)),
             _ => None,
+        })
+    }
+
+    /// The lookups and writes that came before this time, each with a key that holds it up.
+    pub fn waits(
+        &mut self,
+        ctx: &Context,
+        before: Moment,
+    ) -> impl Iterator<Item = (Vec<u8>, Awaited<Incarnation>, Moment)> {
+        let late = self
+            .jobs
+            .iter_mut()
+            .filter(move |(_, it)| it.arrived <= before && !ctx.map.shards.is_empty());
+        late.filter_map(|(_, running)| {
+            let (key, awaited) = match &mut running.work {
+                Work::Write(writing) => writing.awaited(ctx),
+                Work::Lookups(lookups) => lookup::awaited(ctx, lookups)?,
+                Work::Scan(_) => return None,
+            };
+            Some((key, awaited, running.arrived))
         })
     }
 

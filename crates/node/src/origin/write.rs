@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::{RequestId, ShardId};
+use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, LONG_LAG, Moment, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Outcome};
@@ -26,7 +26,7 @@ use super::{Origin, Running, Work, failed, request_of, split};
 use crate::channel::credit::Lane;
 use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::{Deadline, Done, Job, Ticket};
+use crate::{Awaited, Deadline, Done, Job, Ticket};
 
 /// A write with less time left would be overdue at any steward.
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
@@ -202,6 +202,17 @@ impl Origin {
 }
 
 impl Writing {
+    pub(super) fn awaited(&mut self, ctx: &Context) -> (Vec<u8>, Awaited<Incarnation>) {
+        let awaited = match (self.steward, self.address(ctx).shard) {
+            (Some(steward), _) => Awaited::Steward(steward.incarnation),
+            (None, Some(shard)) if ctx.map.globals.space != Space::Tight => {
+                Awaited::Line(ctx.shard(shard).placement.steward)
+            }
+            _ => Awaited::Pool(None),
+        };
+        (self.write.key().into(), awaited)
+    }
+
     #[inline]
     fn address(&mut self, ctx: &Context) -> Address {
         if self.shard.is_none() && !ctx.map.shards.is_empty() {

@@ -11,6 +11,7 @@ use crate::acl::Users;
 use crate::census::Census;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
+use crate::slow_log::{MOST_ENTRIES, SlowLog};
 use crate::standbys::Endpoint;
 use crate::stats::Stats;
 
@@ -20,7 +21,7 @@ pub const REDIS_VERSION: &str = "7.2.4";
 const COMMAND_SUBCOMMANDS: &[&str] = &["count", "list", "info", "docs", "getkeys", "help"];
 const CONFIG_SUBCOMMANDS: &[&str] = &["get", "help"];
 /// The settings that tools ask for, and that have a true answer here.
-const SETTINGS: [(&str, &str); 9] = [
+const SETTINGS: [(&str, &str); 8] = [
     ("save", ""),
     ("appendonly", "no"),
     ("databases", "1"),
@@ -28,7 +29,6 @@ const SETTINGS: [(&str, &str); 9] = [
     ("maxmemory-policy", "noeviction"),
     ("timeout", "0"),
     ("notify-keyspace-events", ""),
-    ("slowlog-log-slower-than", "-1"),
     ("latency-monitor-threshold", "0"),
 ];
 
@@ -42,6 +42,7 @@ pub struct Server<'a> {
     pub stats: &'a mut Stats,
     pub census: &'a Census,
     pub roster: &'a mut Roster,
+    pub slow_log: &'a mut SlowLog,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
     pub standbys: &'a dyn Fn() -> Vec<Endpoint>,
@@ -160,8 +161,15 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
 pub fn config(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let max_clients = context.server.facts.max_clients.to_string();
     let cluster = if context.server.facts.emulates_cluster { "yes" } else { "no" };
-    let settings =
-        [&SETTINGS[..], &[("maxclients", &max_clients), ("cluster-enabled", cluster)]].concat();
+    let (slow, kept) =
+        (context.server.slow_log.threshold.as_micros().to_string(), MOST_ENTRIES.to_string());
+    let own = [
+        ("maxclients", &max_clients[..]),
+        ("cluster-enabled", cluster),
+        ("slowlog-log-slower-than", &slow),
+        ("slowlog-max-len", &kept),
+    ];
+    let settings = [&SETTINGS[..], &own].concat();
     match (lowercase(&words[1]).as_str(), words.len()) {
         ("get", 3..) => context.answer(|out| {
             let longest = settings.iter().map(|(name, _)| name.len()).max().unwrap_or_default();

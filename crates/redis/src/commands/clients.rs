@@ -22,12 +22,12 @@ const SUBCOMMANDS: &[&str] = &[
 pub type Roster = BTreeMap<u32, Client>;
 
 pub struct Client {
-    pub(super) address: Option<SocketAddr>,
+    pub address: Option<SocketAddr>,
     /// The address of this host that it dialled.
     pub(super) local: Option<IpAddr>,
     since: Moment,
     pub(super) protocol: Protocol,
-    pub(super) name: String,
+    pub name: String,
     pub(super) user: String,
     pub(super) library: String,
     library_version: String,

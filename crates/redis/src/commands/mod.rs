@@ -9,6 +9,7 @@ mod probes;
 mod reads;
 mod session;
 mod sets;
+mod slow_log;
 mod table;
 mod times;
 mod transaction;
@@ -82,6 +83,9 @@ impl Context<'_> {
             Ok(command) if self.session.transaction.is_some() => self.queue(command, words),
             Ok(command) => self.handle(command, words),
             Err(refusal) => self.refuse(refusal),
+        }
+        if self.replies.last_waits() {
+            self.replies.trail.begin(words, self.now);
         }
     }
 

@@ -20,8 +20,6 @@ const ANY: usize = usize::MAX;
 pub const MODULE: &Probes = &[("list", Answer::EmptyList, 0)];
 pub const FUNCTION: &Probes = &[("list", Answer::EmptyList, 3)];
 pub const PUBSUB: &Probes = &[("channels", Answer::EmptyList, 1), ("numpat", Answer::Zero, 0)];
-pub const SLOWLOG: &Probes =
-    &[("get", Answer::EmptyList, 1), ("len", Answer::Zero, 0), ("reset", Answer::Ok, 0)];
 pub const COMMANDLOG: &Probes =
     &[("get", Answer::EmptyList, 2), ("len", Answer::Zero, 1), ("reset", Answer::Ok, 1)];
 pub const LATENCY: &Probes = &[

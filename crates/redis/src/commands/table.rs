@@ -2,7 +2,7 @@
 
 use super::{
     Context, Handled, Time, about, clients, cluster, field_expiry, hashes, probes, reads, session,
-    sets, transaction, users, writes,
+    sets, slow_log, transaction, users, writes,
 };
 use crate::replies::{HashView, SetView, Shape, View};
 use crate::resp::Words;
@@ -153,7 +153,7 @@ pub static COMMANDS: &[Command] = {
         row("latency", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::LATENCY)),
         row("module", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::MODULE)),
         row("pubsub", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::PUBSUB)),
-        row("slowlog", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::SLOWLOG)),
+        row("slowlog", -2, Connection, NONE, slow_log::slow_log),
     ]
 };
 

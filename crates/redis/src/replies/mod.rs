@@ -21,6 +21,7 @@ pub use self::shape::{Shape, View, with_keys};
 use crate::limits::MAX_REPLY;
 use crate::resp::{Encoder, Protocol};
 use crate::schedule::Found;
+use crate::slow_log::{Command, Trail};
 
 /// A reply that is due.
 #[derive(Debug)]
@@ -70,6 +71,9 @@ pub struct Replies {
     pub output: Output,
     /// The errors written since this was last taken.
     pub errors: u64,
+    pub trail: Trail,
+    /// How many of the trail's commands have been answered. A transaction's steps count against that until they are.
+    ended: isize,
 }
 
 impl Replies {
@@ -131,6 +135,19 @@ impl Replies {
         }
     }
 
+    /// The next command that has been answered after waiting for the store.
+    #[inline]
+    pub fn next_ended(&mut self) -> Option<Command<&[u8]>> {
+        (self.ended > 0).then(|| self.ended -= 1)?;
+        self.trail.end()
+    }
+
+    /// Whether the newest reply waits for the store.
+    #[inline]
+    pub fn last_waits(&self) -> bool {
+        self.waiting.back().is_some_and(|reply| reply.results > 0)
+    }
+
     /// Whether every command so far has its reply in the buffer.
     pub fn all_written(&self) -> bool {
         self.waiting.is_empty()
@@ -138,13 +155,14 @@ impl Replies {
 
     /// The bytes that it holds.
     pub fn held(&self) -> usize {
-        self.output.len() + self.waiting_bytes
+        self.output.len() + self.waiting_bytes + self.trail.held()
     }
 
     /// Gives back memory that it does not use.
     pub fn shrink(&mut self) {
         self.waiting.shrink_to(2 * self.waiting.len());
         self.output.shrink();
+        self.trail.shrink();
     }
 
     /// Takes the result of a write, or of a read that ran as [a step](View::step).
@@ -167,6 +185,7 @@ impl Replies {
         self.output.commit();
         for reply in replies.into_iter().rev() {
             self.waiting_bytes += reply.bytes();
+            self.ended -= isize::from(reply.results > 0);
             self.waiting.push_front(reply);
         }
         self.write_ready();
@@ -232,6 +251,7 @@ impl Replies {
     fn pop(&mut self) -> Reply {
         let reply = self.waiting.pop_front().expect("a reply is due");
         self.waiting_bytes -= reply.bytes();
+        self.ended += isize::from(reply.results > 0);
         reply
     }
 }
