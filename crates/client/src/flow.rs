@@ -128,6 +128,17 @@ impl Flow {
         self.in_flight = self.in_flight.saturating_sub(1);
     }
 
+    /// Takes note that the server has taken all of the caller's jobs. A fast live caller can fill the server's
+    /// window within its first period, so its writes count towards its pace at once. Those that a bulk job
+    /// makes before it is known as one are too few.
+    #[inline]
+    pub fn keep_up(&mut self) {
+        let Pace { rate, live, is_behind, .. } = &mut self.pace;
+        if *live >= 2 * MANY && !*is_behind {
+            *rate = rate.max(f64::from(*live) / PERIOD.as_secs_f64());
+        }
+    }
+
     /// Takes note that the caller may have more jobs than its server takes from it now.
     #[inline]
     pub fn fall_behind(&mut self) {
@@ -321,9 +332,7 @@ mod tests {
             let taken = (2048 - model.held - model.ends.len()).min(*backlog);
             *backlog -= taken;
             let share = model.run(1, 0, |_, _| taken);
-            if *backlog > 0 {
-                model.flow.fall_behind();
-            }
+            if *backlog > 0 { model.flow.fall_behind() } else { model.flow.keep_up() }
             share > 0.0
         });
         held.count() as f64 / millis as f64
@@ -338,6 +347,16 @@ mod tests {
         assert!(backlog > 100_000);
         model.latency = 10;
         serve(&mut model, 2000, 40, &mut backlog);
+        assert_eq!(backlog, 0);
+    }
+
+    #[test]
+    fn live_writes_that_fill_their_servers_window_in_their_first_period_catch_up() {
+        let (mut model, mut backlog) = (model(40), 0);
+        serve(&mut model, 100, 70, &mut backlog);
+        assert!(backlog > 1000);
+        model.latency = 10;
+        serve(&mut model, 1000, 70, &mut backlog);
         assert_eq!(backlog, 0);
     }
 

@@ -222,6 +222,8 @@ impl Connection {
         }
         if self.waiting.is_behind(now) {
             self.schedule.fall_behind();
+        } else if self.starved && !self.readable {
+            self.schedule.keep_up();
         }
     }
 

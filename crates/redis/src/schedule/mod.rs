@@ -186,6 +186,11 @@ impl Schedule {
         self.flow.fall_behind();
     }
 
+    /// Takes note that it has been given all of them.
+    pub fn keep_up(&mut self) {
+        self.flow.keep_up();
+    }
+
     /// The bytes of the results that it holds, and that its running jobs may bring.
     pub fn held(&self) -> usize {
         self.reads.bytes() + self.returned_bytes
