@@ -8,7 +8,7 @@ use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
 use hotshard_format::time::{Moment, NotAhead};
 use hotshard_map::Map;
-use hotshard_wire::verb::Verb;
+use hotshard_wire::verb::Encoded;
 
 use crate::ParcelId;
 
@@ -70,7 +70,7 @@ pub trait Host {
     /// Sends these verbs after a read of the server's clock, or returns false. A parcel that was sent comes
     /// back exactly once, through [`Reader::received`](crate::Reader::received).
     #[must_use]
-    fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool;
+    fn send(&mut self, server: ServerId, reads: &Encoded, parcel: ParcelId) -> bool;
 
     /// The steward's seat, if it can be asked.
     fn seat_of(&self, steward: Incarnation) -> Option<Seat>;

@@ -12,7 +12,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{Extent, Map};
 use hotshard_wire::prefetch::claim;
 use hotshard_wire::region;
-use hotshard_wire::verb::Verb;
+use hotshard_wire::verb::{Encoded, Verb};
 use rustc_hash::FxHashMap;
 
 use crate::batch::Key;
@@ -82,8 +82,7 @@ pub(crate) enum Source {
 #[repr(C)]
 pub(crate) struct Parcel {
     pub wants: Vec<Want>,
-    /// Each an offset and a length.
-    reads: Vec<(u64, u32)>,
+    reads: Encoded,
     bytes: usize,
     /// The offsets of the bypass words that are changed after those. Two stewards may share one.
     bypassed: Vec<u64>,
@@ -91,28 +90,17 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    /// It builds the verbs in `room`.
-    fn send(
-        &self,
-        host: &mut impl Host,
-        (server, id): (ServerId, ParcelId),
-        room: &mut Vec<Verb<'static>>,
-    ) -> bool {
-        room.clear();
-        room.extend(self.reads.iter().map(|&(offset, length)| Verb::Read { offset, length }));
-        if self.bypassed.is_empty() {
-            return host.send(server, room, id);
+    fn send(&mut self, host: &mut impl Host, server: ServerId, id: ParcelId) -> bool {
+        if !self.bypassed.is_empty() {
+            let mut members = host.map().members.iter();
+            let Some((me, _)) = members.find(|(_, row)| Some(row.seat) == host.seat()) else {
+                return false;
+            };
+            // No word ever gets the same value twice, so a write that comes late cannot hide another.
+            let bytes = &(me.0.rotate_right(24) ^ id.0).to_le_bytes();
+            self.bypassed.iter().for_each(|&offset| self.reads.push(Verb::Write { offset, bytes }));
         }
-        let mut members = host.map().members.iter();
-        let Some((me, _)) = members.find(|(_, row)| Some(row.seat) == host.seat()) else {
-            return false;
-        };
-        // No word ever gets the same value twice, so a write that comes late cannot hide another.
-        let bytes = &(me.0.rotate_right(24) ^ id.0).to_le_bytes();
-        let words = self.bypassed.iter().map(|&offset| Verb::Write { offset, bytes });
-        let mut verbs = room.clone();
-        verbs.extend(words);
-        host.send(server, &verbs, id)
+        host.send(server, &self.reads, id)
     }
 }
 
@@ -138,7 +126,6 @@ pub(crate) struct Parcels {
     full: Vec<(ServerId, Parcel)>,
     /// The servers for which reads have gathered.
     laden: Vec<ServerId>,
-    verbs: Vec<Verb<'static>>,
     for_owners: FxHashMap<Incarnation, Parcel>,
     sent: FxHashMap<ParcelId, Sent>,
     last: ParcelId,
@@ -212,13 +199,13 @@ impl Parcels {
             self.open_for(server);
         }
         let (parcel, mut length) = (&mut self.open[server.index()], 0);
-        for range in ranges {
-            parcel.reads.push(range);
-            length += range.1;
+        for (offset, bytes) in ranges {
+            parcel.reads.push(Verb::Read { offset, length: bytes });
+            length += bytes;
         }
         parcel.wants.push(Want { key, step, length });
         claim(parcel.wants.as_ptr_range().end.wrapping_byte_add(AHEAD), 1);
-        claim(parcel.reads.as_ptr_range().end.wrapping_byte_add(AHEAD), 1);
+        claim(parcel.reads.bytes().as_ptr_range().end.wrapping_byte_add(AHEAD), 1);
         parcel.bytes += length as usize;
         self.bytes += length as usize;
     }
@@ -233,7 +220,7 @@ impl Parcels {
     fn open_for(&mut self, server: ServerId) {
         let spare = self.spare.pop().unwrap_or_default();
         claim(spare.wants.as_ptr(), AHEAD);
-        claim(spare.reads.as_ptr(), AHEAD);
+        claim(spare.reads.bytes().as_ptr(), AHEAD);
         match std::mem::replace(&mut self.open[server.index()], spare) {
             Parcel { bytes: 0, .. } => self.laden.push(server),
             full => self.full.push((server, full)),
@@ -330,10 +317,10 @@ impl Parcels {
     /// Sends all that has gathered, and returns the number of links. What the host refuses is added to `lost`.
     pub fn send(&mut self, host: &mut impl Host, lost: &mut Vec<Want>) -> usize {
         let links = self.laden.len() + self.for_owners.len();
-        let mut send = |to, parcel: Parcel| {
+        let mut send = |to, mut parcel: Parcel| {
             self.last.0 += 1;
             let is_sent = match to {
-                Source::Server(server) => parcel.send(host, (server, self.last), &mut self.verbs),
+                Source::Server(server) => parcel.send(host, server, self.last),
                 Source::Owner(owner) => {
                     host.ask(owner, &Message::Locate(self.last.0, &parcel.fingerprints))
                 }
@@ -388,7 +375,7 @@ impl Parcels {
                 },
             };
             if gives_up {
-                host.charge_repeat(parcel.wants.len().max(parcel.reads.len()), parcel.bytes);
+                host.charge_repeat(parcel.wants.len().max(parcel.reads.count()), parcel.bytes);
                 lost.append(&mut parcel.wants);
             }
         }

@@ -75,7 +75,7 @@ impl<V> Ring<V> {
         while self.places[self.place(self.last_id)].is_some() {
             self.last_id += 1;
         }
-        self.prefetch(self.last_id + 4);
+        self.prefetch(self.last_id + 12);
         self.last_id
     }
 

@@ -18,7 +18,7 @@ use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_map::*;
 use hotshard_reader::{Host, Lookups, Pace, ParcelId, Reach, Reader, Route};
 use hotshard_wire::region;
-use hotshard_wire::verb::Verb;
+use hotshard_wire::verb::{Encoded, Verb};
 
 pub const STEWARD: Incarnation = Incarnation(1);
 pub const START: u64 = 10;
@@ -309,8 +309,10 @@ impl Host for Pool {
 
     fn charge_repeat(&self, _: usize, _: usize) {}
 
-    fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
-        for verb in reads {
+    fn send(&mut self, server: ServerId, reads: &Encoded, parcel: ParcelId) -> bool {
+        let mut bytes = reads.bytes();
+        let reads = Vec::from_iter(std::iter::from_fn(|| Verb::decode(&mut bytes).ok()));
+        for verb in &reads {
             if let Verb::Write { bytes, .. } = verb {
                 self.bypasses.push(bytes.to_vec());
             }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
-use hotshard_wire::verb::{DONE, Verb};
+use hotshard_wire::verb::{DONE, Encoded};
 use hotshard_wire::{Identity, Role, frame};
 
 use super::{Content, ForMember, ForReader, LENT, Note, is_lent};
@@ -151,15 +151,13 @@ impl Node {
         let (Some(at), Some(borrower)) = (self.ctx.pool.find(link), &mut self.borrower) else {
             return;
         };
-        while let Ok(Some(mut body)) = frame::take(&mut frames, frame::MAX_BODY) {
-            let next = || (!body.is_empty()).then(|| Verb::decode(&mut body));
-            let verbs: Result<Vec<_>, _> = std::iter::from_fn(next).collect();
-            let verbs = verbs.expect("the member sends whole verbs");
-            let has_swaps = verbs.iter().any(|verb| matches!(verb, Verb::Swap { .. }));
+        while let Ok(Some(body)) = frame::take(&mut frames, frame::MAX_BODY) {
+            let verbs = Encoded::of(body).expect("the member sends whole verbs");
+            let has_swaps = verbs.has_swaps();
             let Cargo { frames, swapping, waiting, .. } = &mut borrower.cargo;
             (*frames, *waiting) = (*frames + 1, *waiting + 1);
             *swapping += usize::from(has_swaps);
-            self.ctx.pool.push(at, &verbs, Purpose::Carried { link, has_swaps });
+            self.ctx.pool.push_encoded(at, &verbs, Purpose::Carried { link, has_swaps });
         }
         self.ctx.pool_is_due = true;
     }

@@ -48,7 +48,18 @@ impl Run {
     pub fn new(first: u32, slots: &[Slot]) -> Self {
         let used = Vec::with_capacity(slots.iter().filter(|slot| !slot.is_empty()).count());
         let mut run = Self { used, ..Self::default() };
-        (first..).zip(slots).for_each(|(position, &slot)| run.set(position, slot));
+        for (position, &slot) in (first..).zip(slots) {
+            if !slot.is_empty() {
+                run.masks[group_of(position)] |= 1 << (position % 8);
+                run.used.push(slot);
+            } else if slot.version() > 0 {
+                let emptied = run.emptied.get_or_insert_default();
+                insert(emptied, emptied.len(), emptied_entry(position, slot));
+            }
+        }
+        // Each byte of the product is the sum of the counts before it, which is under 128.
+        let counts = u128::from_le_bytes(run.masks.map(|mask| mask.count_ones() as u8));
+        run.starts = counts.wrapping_mul((u128::MAX / 0xff) << 8).to_le_bytes();
         run
     }
 
@@ -119,7 +130,7 @@ impl Run {
             return;
         }
         let emptied = self.emptied.get_or_insert_default();
-        let entry = u64::from(position % RUN_SLOTS) << Slot::VERSION_BITS | slot.version();
+        let entry = emptied_entry(position, slot);
         match (find_emptied(emptied, position), is_emptied) {
             (Ok(at), true) => emptied[at] = entry,
             (Ok(at), false) => remove(emptied, at),
@@ -128,6 +139,10 @@ impl Run {
         }
         self.emptied.take_if(|it| it.is_empty());
     }
+}
+
+fn emptied_entry(position: u32, slot: Slot) -> u64 {
+    u64::from(position % RUN_SLOTS) << Slot::VERSION_BITS | slot.version()
 }
 
 fn find_emptied(emptied: &[u64], position: u32) -> Result<usize, usize> {
