@@ -138,10 +138,10 @@ impl Flights {
 mod tests {
     use std::collections::BTreeMap;
 
-    use hotshard_node::Job;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::jobs::Query;
 
     proptest! {
         #[test]
@@ -152,7 +152,7 @@ mod tests {
             let (mut now, mut token) = (0, 0);
             for (begun, spread, ended, stride, sleeps) in steps {
                 for nth in 0..begun {
-                    let mut give_up = GiveUp::of(&Job::Count, Moment(0), Moment(0));
+                    let mut give_up = GiveUp::of(&Query::Count, Moment(0), Moment(0));
                     (give_up.at, token) = (Moment(now + (nth * 37 + 11) % spread), token + 1);
                     awaited.insert(token, give_up.at);
                     with_node.push((flights.begin(token, give_up), token));

@@ -332,7 +332,11 @@ mod tests {
             let taken = (2048 - model.held - model.ends.len()).min(*backlog);
             *backlog -= taken;
             let share = model.run(1, 0, |_, _| taken);
-            if *backlog > 0 { model.flow.fall_behind() } else { model.flow.keep_up() }
+            if *backlog > 0 {
+                model.flow.fall_behind()
+            } else {
+                model.flow.keep_up()
+            }
             share > 0.0
         });
         held.count() as f64 / millis as f64

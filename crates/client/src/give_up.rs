@@ -9,10 +9,9 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_format::write::Error;
-use hotshard_node::{Done, Job, Kept, Lookups};
+use hotshard_node::{Done, Kept, Lookups};
 
-use crate::jobs::Kind;
+use crate::jobs::{Kind, Query};
 
 /// The time that the node gets after a deadline, for handing back a result other than a batch.
 const GRACE: Duration = Duration::from_millis(100);
@@ -42,14 +41,13 @@ pub(crate) struct GiveUp {
 
 impl GiveUp {
     #[inline]
-    pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
+    pub fn of(job: &Query, began: Moment, deadline: Moment) -> Self {
         let (batch, grace) = match job {
             // What is given up must reach the caller in that time too.
-            Job::Lookups(lookups) => (Some(Kept::of(lookups)), hand_back(deadline - began) / 2),
-            _ if job.is_write() => return Self::of_write(deadline),
+            Query::Lookups(lookups) => (Some(Kept::of(lookups)), hand_back(deadline - began) / 2),
             _ => (None, GRACE),
         };
-        Self { at: deadline + grace, kind: Kind::of(job), batch, may_wait_again: false }
+        Self { at: deadline + grace, kind: job.kind(), batch, may_wait_again: false }
     }
 
     #[inline]
@@ -78,9 +76,7 @@ impl GiveUp {
 
     #[cold]
     pub fn end(self) -> Done {
-        self.batch
-            .map(Kept::into_batch)
-            .map_or_else(|| self.kind.failure(Error::Unknown), Done::Lookups)
+        self.batch.map(Kept::into_batch).map_or_else(|| self.kind.failure(), Done::Lookups)
     }
 }
 

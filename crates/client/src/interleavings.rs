@@ -8,10 +8,10 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_node::{Done, Job, Mirror, Status};
+use hotshard_node::{Done, Mirror, Status};
 use loom::thread::spawn;
 
-use crate::jobs::Request;
+use crate::jobs::{Query, Request};
 use crate::mailbox::Mailbox;
 use crate::queue::{Parcel, Sleep};
 use crate::shared::Shared;
@@ -39,7 +39,7 @@ fn was_woken(mut poll: mio::Poll) -> bool {
 fn call(shared: &Arc<Shared>, mailbox: &Arc<Mailbox>, token: u64) -> loom::thread::JoinHandle<()> {
     let (shared, mailbox) = (shared.clone(), mailbox.clone());
     let (began, deadline) = (Moment(0), Moment::NEVER.into());
-    let request = Request { job: Job::Count, began, deadline, token };
+    let request = Request { job: Query::Count, began, deadline, token };
     spawn(move || shared.submit(Parcel { others: [request].into(), ..Parcel::default() }, &mailbox))
 }
 

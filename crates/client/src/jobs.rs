@@ -26,8 +26,47 @@ const FORESEEN: usize = 64;
 /// A batch is loaded this many jobs before it starts. The processor would drop most of one burst for all.
 const BATCHES_AHEAD: usize = 8;
 
+/// A job that is no write. It takes a tenth of the room of a [`Job`], which counts where it changes cores.
+pub(crate) enum Query {
+    Lookups(Lookups),
+    Scan { cursor: u64, count: u32 },
+    ScanKeys { cursor: u64, count: u32 },
+    Count,
+}
+
+impl Query {
+    #[inline]
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Lookups(_) => Kind::Lookups,
+            Self::Scan { .. } | Self::ScanKeys { .. } => Kind::Scan,
+            Self::Count => Kind::Count,
+        }
+    }
+
+    /// Its result if it never ran.
+    pub fn refused(self) -> Done {
+        match self {
+            Self::Lookups(lookups) => Done::Lookups(lookups),
+            other => other.kind().failure(),
+        }
+    }
+}
+
+impl From<Query> for Job {
+    #[inline]
+    fn from(query: Query) -> Self {
+        match query {
+            Query::Lookups(lookups) => Self::Lookups(lookups),
+            Query::Scan { cursor, count } => Self::Scan { cursor, count },
+            Query::ScanKeys { cursor, count } => Self::ScanKeys { cursor, count },
+            Query::Count => Self::Count,
+        }
+    }
+}
+
 /// A job on its way to the engine.
-pub(crate) struct Request<J = Job> {
+pub(crate) struct Request<J = Query> {
     pub job: J,
     pub began: Moment,
     pub deadline: Deadline,
@@ -37,21 +76,13 @@ pub(crate) struct Request<J = Job> {
 impl Request {
     #[inline]
     fn prefetch_batch(&self) {
-        if let Job::Lookups(lookups) = &self.job {
+        if let Query::Lookups(lookups) = &self.job {
             lookups.prefetch_head();
         }
     }
 }
 
 pub(crate) type WriteRequest = Request<PackedWrite>;
-
-/// The result of a job that never ran.
-pub(crate) fn refuse(job: Job, write_error: Error) -> Done {
-    match job {
-        Job::Lookups(lookups) => Done::Lookups(lookups),
-        other => Kind::of(&other).failure(write_error),
-    }
-}
 
 /// Enough of a job to fail it after the node has taken it.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,20 +94,11 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    pub fn of(job: &Job) -> Self {
-        match job {
-            Job::Lookups(_) => Self::Lookups,
-            Job::Write { .. } | Job::BulkWrite { .. } => Self::Write,
-            Job::Scan { .. } | Job::ScanKeys { .. } => Self::Scan,
-            Job::Count => Self::Count,
-        }
-    }
-
-    pub fn failure(self, write_error: Error) -> Done {
+    pub fn failure(self) -> Done {
         match self {
             // The keys are lost with the node. Its caller kept them: see `GiveUp::end_with`.
             Self::Lookups => Done::Lookups(Lookups::new()),
-            Self::Write => Done::Write(Err(write_error)),
+            Self::Write => Done::Write(Err(Error::Unknown)),
             Self::Scan => Done::Scan(Err(Error::TryAgain)),
             Self::Count => Done::Count(Err(Error::TryAgain)),
         }
@@ -161,13 +183,13 @@ impl Jobs {
 
     /// Gives the next job that is no write its ticket.
     #[inline]
-    pub fn start_next(&mut self) -> Option<(Ticket, Job, Deadline)> {
+    pub fn start_next(&mut self) -> Option<(Ticket, Query, Deadline)> {
         if !self.arrived.is_empty() {
             self.unpack();
         }
         self.others.first().nth(BATCHES_AHEAD).into_iter().for_each(Request::prefetch_batch);
         let (caller, request) = self.others.pop()?;
-        Some(self.start(Kind::of(&request.job), caller, request))
+        Some(self.start(request.job.kind(), caller, request))
     }
 
     /// Gives the next write its ticket.
@@ -232,13 +254,13 @@ impl Jobs {
             callers.end(caller, request.token, Done::Write(Err(Error::Unknown)));
         }
         while let Some((caller, request)) = others.pop() {
-            callers.end(caller, request.token, refuse(request.job, Error::Unknown));
+            callers.end(caller, request.token, request.job.refused());
         }
         let mut in_doubt = Vec::new();
         for (_, job) in running.iter() {
             match job.kind {
                 Kind::Write => in_doubt.push((job.deadline, job.caller, job.token)),
-                kind => callers.end(job.caller, job.token, kind.failure(Error::Unknown)),
+                kind => callers.end(job.caller, job.token, kind.failure()),
             }
         }
         callers.deliver();

@@ -20,7 +20,7 @@ use crate::flights::Flights;
 use crate::give_up::GiveUp;
 use crate::habits::Habits;
 use crate::helm::{STANDBY, let_go};
-use crate::jobs::Request;
+use crate::jobs::{Query, Request};
 use crate::mailbox::Mailbox;
 use crate::pending::unparker;
 use crate::queue::Parcel;
@@ -181,20 +181,25 @@ impl Pipeline {
     }
 
     #[inline]
-    fn queue(&mut self, token: u64, mut job: Job, term: Term) {
-        match &mut job {
-            Job::Write { key, write } => return self.queue_write(token, (key, write), None, term),
-            Job::BulkWrite { key, write, patience } => {
-                return self.queue_write(token, (key, write), Some(*patience), term);
+    fn queue(&mut self, token: u64, job: Job, term: Term) {
+        let job = match job {
+            Job::Write { ref key, ref write } => {
+                return self.queue_write(token, (key, write), None, term);
             }
-            Job::Lookups(lookups) => {
+            Job::BulkWrite { ref key, ref write, patience } => {
+                return self.queue_write(token, (key, write), Some(patience), term);
+            }
+            Job::Lookups(mut lookups) => {
                 self.flow.iter_mut().for_each(|flow| flow.look_up(lookups.len()));
-                if self.store.shared().prepare(lookups, term.now) {
-                    return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
+                if self.store.shared().prepare(&mut lookups, term.now) {
+                    return self.answered.push((token, Done::Lookups(lookups)));
                 }
+                Query::Lookups(lookups)
             }
-            Job::Scan { .. } | Job::ScanKeys { .. } | Job::Count => {}
-        }
+            Job::Scan { cursor, count } => Query::Scan { cursor, count },
+            Job::ScanKeys { cursor, count } => Query::ScanKeys { cursor, count },
+            Job::Count => Query::Count,
+        };
         let deadline = (term.now + term.within.min(crate::REQUEST_LIMIT)).into();
         push(
             &mut self.unsent.others,

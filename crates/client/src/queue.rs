@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_node::{Done, Job};
+use hotshard_node::Done;
 use smallvec::SmallVec;
 
-use crate::jobs::{Request, WriteRequest, refuse};
+use crate::jobs::{Query, Request, WriteRequest};
 use crate::mailbox::{Envelope, Letter, Mailbox};
 use crate::pile::{Layer, Pile};
 use crate::sync::{AtomicU64, AtomicUsize, fence};
@@ -45,7 +45,7 @@ impl Parcel {
     /// Takes the batches of lookups.
     #[inline]
     pub fn take_lookups(&mut self) -> Self {
-        let is_lookups = |request: &Request| matches!(request.job, Job::Lookups(_));
+        let is_lookups = |request: &Request| matches!(request.job, Query::Lookups(_));
         let mut others = std::mem::take(&mut self.others);
         if !others.iter().all(is_lookups) {
             (others, self.others) = others.into_iter().partition(is_lookups);
@@ -71,7 +71,7 @@ impl Parcel {
         if !self.is_empty() {
             let writes =
                 self.writes.into_iter().map(|it| (it.token, Done::Write(Err(write_error))));
-            let others = self.others.into_iter().map(|it| (it.token, refuse(it.job, write_error)));
+            let others = self.others.into_iter().map(|it| (it.token, it.job.refused()));
             mailbox.deliver(writes.chain(others));
         }
     }

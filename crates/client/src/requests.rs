@@ -9,13 +9,13 @@ use hotshard_link::clock;
 use smallvec::smallvec;
 
 use crate::give_up::{GiveUp, less_hand_back};
-use crate::jobs::Request;
+use crate::jobs::{Query, Request};
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
 use crate::queue::Parcel;
 use crate::{
-    Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Rate,
-    Store, Write, WriteId,
+    Condition, Done, Error, Expiry, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Rate, Store,
+    Write, WriteId,
 };
 
 /// Unwraps the [`Done`] that belongs to a kind of job.
@@ -47,7 +47,7 @@ impl Store {
             return Pending::ready(Err(error));
         }
         self.shared().prepare(&mut lookups, now);
-        self.run(Job::Lookups(lookups), convert)
+        self.run(Query::Lookups(lookups), convert)
     }
 
     /// Reads a batch of keys, and ends after `within` at the latest. Each key has its own answer,
@@ -88,7 +88,7 @@ impl Store {
             return Pending::ready(Ok(lookups));
         }
         let within = within.min(REQUEST_LIMIT);
-        let (job, deadline) = (Job::Lookups(lookups), now + less_hand_back(within));
+        let (job, deadline) = (Query::Lookups(lookups), now + less_hand_back(within));
         let mut give_up = GiveUp::of(&job, now, deadline);
         give_up.at = now + within;
         let mailbox = self.send(job, now, deadline);
@@ -248,15 +248,15 @@ impl Store {
     /// Lists about `count` keys with their values. Start with cursor zero, and go on with each
     /// page's cursor until it is zero again.
     pub fn scan(&self, cursor: u64, count: u32) -> Pending<Page> {
-        self.run(Job::Scan { cursor, count }, |done| unwrap_done!(done, Scan))
+        self.run(Query::Scan { cursor, count }, |done| unwrap_done!(done, Scan))
     }
 
     /// Counts the cluster's keys, with expired ones that are not yet deleted.
     pub fn count(&self) -> Pending<u64> {
-        self.run(Job::Count, |done| unwrap_done!(done, Count))
+        self.run(Query::Count, |done| unwrap_done!(done, Count))
     }
 
-    fn run<T>(&self, job: Job, convert: Convert<T>) -> Pending<T> {
+    fn run<T>(&self, job: Query, convert: Convert<T>) -> Pending<T> {
         let now = Moment(clock::boot_nanos());
         let give_up = GiveUp::of(&job, now, now + REQUEST_LIMIT);
         Pending::sent(self.send(job, now, now + REQUEST_LIMIT), convert, give_up)
@@ -274,7 +274,7 @@ impl Store {
         Pending::sent(mailbox, convert, GiveUp::of_write(deadline))
     }
 
-    fn send(&self, job: Job, began: Moment, deadline: Moment) -> Arc<Mailbox> {
+    fn send(&self, job: Query, began: Moment, deadline: Moment) -> Arc<Mailbox> {
         let others = smallvec![Request { job, began, deadline: deadline.into(), token: 0 }];
         self.post(Parcel { others, ..Parcel::default() })
     }

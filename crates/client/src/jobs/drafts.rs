@@ -67,7 +67,7 @@ mod tests {
 
     use super::*;
     use crate::give_up::GiveUp;
-    use crate::jobs::Request;
+    use crate::jobs::{Query, Request};
     use crate::mailbox::Mailbox;
     use crate::queue::Parcel;
     use crate::requests::unwrap_done;
@@ -79,8 +79,7 @@ mod tests {
         let at = |millis| Moment(0) + Duration::from_millis(millis);
         let mut batch = Lookups::new();
         (0..4).for_each(|key| batch.push(&[key]).unwrap());
-        let (job, began, deadline) =
-            (hotshard_node::Job::Lookups(batch.clone()), at(0), at(12).into());
+        let (job, began, deadline) = (Query::Lookups(batch.clone()), at(0), at(12).into());
         let give_up = GiveUp::of(&job, began, at(12));
         assert_eq!(give_up.at, at(12) + Duration::from_micros(500));
         let others = smallvec::smallvec![Request { job, began, deadline, token: 0 }];

@@ -17,6 +17,8 @@ impl Writes {
             let mut published = 0;
             for (stride, progress) in list.chunks_mut(STRIDE).zip(progress.chunks_mut(STRIDE)) {
                 self.queues.prefetch_searches(stride.iter().map(|logged| logged.of));
+                let own = replies.get(stride[0].replies.start as usize..).unwrap_or_default();
+                prefetch_span(own.as_ptr().cast(), size_of_val(&own[..own.len().min(STRIDE)]));
                 prefetch_slots(ctx, shards, stride, progress);
                 let all = stride.iter_mut().zip(progress);
                 for (logged, progress) in all.filter(|(_, it)| **it == Progress::Awaits(0)) {
