@@ -56,8 +56,17 @@ Past saturation, auctions no longer get the time of the starved updates, so they
 | Keep the last verdict while the window is full | Not built. A pipe that passed for live once would never yield again. |
 | Refuse writes by their estimated wait in the socket | Not built. A wrong estimate would refuse a pipe's rows. |
 
+## A client that is fast from its start
+
+On 2027-01-10, the updates' p99 was 2.5 s at quarter scale and 6M, where each connection has 72,000 writes a second. Above 41,000 a connection can fill the window within its first 50 ms, if writes then take long enough. So it never had a pace.
+Now its live writes count towards its pace whenever the port finds its socket empty, once there are 128 of them. A pipe makes 63 before it is known as one.
+
+With one connection of 72,000 writes a second and `--delay-us 2500`, on a busy machine, the p99 went from 1,630, 1,622 and 1,589 ms to 238, 136 and 125.
+
+Taking the rate at which the window filled would have needed no word from the port. But a pipe whose port loses its core for 5 ms would then get a pace, and keep it for good.
+
 ## What is left
 
-- A connection that outruns the port from its first 50 ms has no pace, and cannot be told from a pipe. With the pace alone, that starved connections in two small runs that began in overload, and the room needs a pace too.
+- A connection that outruns the port from its very start has no pace, and cannot be told from a pipe. With the pace alone, that starved connections in two small runs that began in overload, and the room needs a pace too.
   `live_writes_that_begin_with_a_backlog_catch_up` is expected to fail.
 - An excess of lookups still waits in the socket, as the p99 of 4 s shows.
