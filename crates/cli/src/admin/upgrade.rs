@@ -12,6 +12,9 @@ use super::Target;
 use crate::output::{Output, note};
 
 const REPEAT: Duration = Duration::from_millis(200);
+/// What the last step gets besides, however short the wait.
+const BARRIER: Duration = Duration::from_secs(5);
+const CONFIRMING: &str = "the nodes have yet to confirm that no evicted one can read the pool";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,17 +59,16 @@ pub fn run(args: Args) -> Result<()> {
 fn finalize(client: &Client, version: ClusterVersion, patience: Duration) -> Result<()> {
     let (began, mut said) = (Instant::now(), String::new());
     loop {
-        let obstacle = match client.request(Request::Finalize(version)) {
+        let (obstacle, patience) = match client.request(Request::Finalize(version)) {
             Ok(Progress::Done) => return Ok(()),
-            Ok(Progress::Pending(_)) => None,
-            Err(error @ Error::Io(_)) => return Err(error.into()),
-            Err(error) => Some(error.to_string()),
+            Ok(Progress::Pending(_)) => (CONFIRMING.to_owned(), patience.saturating_add(BARRIER)),
+            Err(Error::Impossible(waits)) => (waits, patience),
+            Err(error @ (Error::Refused(_) | Error::TimedOut(_))) => (error.to_string(), patience),
+            Err(error) => return Err(error.into()),
         };
-        if let Some(obstacle) = obstacle {
-            ensure!(began.elapsed() < patience, "the upgrade still waits: {obstacle}");
-            if std::mem::replace(&mut said, obstacle) != said {
-                note(format_args!("waiting: {said}"));
-            }
+        ensure!(began.elapsed() < patience, "the upgrade still waits: {obstacle}");
+        if obstacle != CONFIRMING && std::mem::replace(&mut said, obstacle) != said {
+            note(format_args!("waiting: {said}"));
         }
         sleep(REPEAT);
     }
