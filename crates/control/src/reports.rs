@@ -18,6 +18,13 @@ pub(crate) struct Heard {
     at: Awake,
 }
 
+impl Heard {
+    /// What turns the report's counts into rates.
+    pub fn per_second(&self) -> f32 {
+        1e6 / self.report.micros.max(10_000) as f32
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Reports {
     heard: BTreeMap<Incarnation, Heard>,

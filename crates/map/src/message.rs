@@ -204,6 +204,10 @@ pub struct Report {
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
     pub release: Option<hotshard_wire::Release>,
+    /// Its lookups would get another thread, and that a core, if it had more to do as a steward.
+    pub may_detach: bool,
+    /// For each steward, how many of this node's live writes it did not take or answer in time.
+    pub refused: Vec<(Incarnation, u32)>,
 }
 
 impl Report {

@@ -1,7 +1,7 @@
 //! Moves hot shards from pressed nodes to idle ones.
 //!
 //! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed
-//! unless the node has no time left, or its program leaves it too little of a core.
+//! unless the node is short of time that another has. The hottest shards go first, so that few need to.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use hotshard_format::ids::Incarnation;
 
 use super::TURN;
 use super::board::{Board, DWELL, Node, Piece};
-use super::pressure::{Gauge, SATURATED};
+use super::pressure::{FULL, Gauge, SATURATED};
 use super::ration::Ration;
 
 /// Balancing starts when a node's pressure stays above the mean by a margin, and then goes on down to
@@ -37,6 +37,8 @@ const EPISODE: u32 = 5;
 
 /// The most that one turn adds if no hot set explains the excess, so that it has to last for 2 s.
 const EVIDENCE_WITHOUT_HEAT: f64 = 0.015;
+/// What a turn adds in which a node needs help, so that it has to for 0.6 s.
+const EVIDENCE_OF_NEED: f64 = 0.05;
 /// A node has a hot set if its shards' loads differ by this share of their mean, and by this many
 /// times the jitter more. Real nodes have 1.1 with a hot set, and mostly under 0.4 in a bulk load.
 const SKEW: f64 = 0.2;
@@ -57,10 +59,13 @@ const DOUBT: f64 = 2.0;
 const MOVE_SECONDS: f64 = 200e-6;
 const MEMBER_SECONDS: f64 = 10e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
-/// A node that is busy for this share of its time has none left.
-const FULL: f64 = 0.9;
-/// A node is cramped if it has under this share of another's capacity.
+/// A node is cramped if its program leaves it under this share of a core.
 const CRAMPED: f64 = 0.8;
+/// A node is of help to one that is short of time if it has under this share of that one's pressure.
+const SLACK: f64 = 0.7;
+/// Under load, following the moves may take this share of each member's time, so that they add nothing to an overload.
+const FOLLOWING: f64 = 0.0128;
+pub(super) const PACE: usize = (FOLLOWING * TURN.as_secs_f64() / MEMBER_SECONDS) as usize;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -70,7 +75,7 @@ pub(super) struct Balancer {
     /// busy, and the moves themselves change every node's load.
     par: f64,
     jitter: f64,
-    /// Whether a hot set started it, or a node that is swamped or cramped.
+    /// Whether a hot set started it, or a node that is swamped or needs help.
     is_urgent: bool,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
@@ -112,11 +117,22 @@ fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
     node.busy >= FULL && gauge.is_live && gauge.has_been_steady() && !gauge.is_saturated()
 }
 
-/// Whether a node's own program leaves it far less of a core than another has. Unlike its speed, that is no guess.
-fn is_cramped(node: &Node, board: &Board, gauge: &Gauge) -> bool {
-    let has_more =
-        |it: &Node| it.open && it.capacity * CRAMPED > node.capacity && it.busy < SATURATED;
-    gauge.is_live && board.nodes.iter().any(has_more)
+/// What a turn adds to the evidence against a node that is short of time which another has. Its speed is only a guess, so
+/// that takes a reason: its program takes its core, its writes are refused, or most are short and the other stands by.
+fn need(node: &Node, board: &Board, gauge: &Gauge) -> f64 {
+    let pressure = node.pressure_with(0.0);
+    if node.busy.min(pressure * gauge.busy) < SATURATED {
+        return 0.0;
+    }
+    let is_held_back = node.capacity < CRAMPED && gauge.is_live
+        || node.is_refusing && gauge.ceilings.of(node.id).is_some();
+    let has_time =
+        |it: &&Node| it.open && it.busy < SATURATED && it.pressure_with(0.0) < SLACK * pressure;
+    let evidence = |it: &Node| match is_held_back || gauge.is_saturated() && gauge.stands_by(it) {
+        true if !node.is_suspect => EVIDENCE_OF_NEED,
+        _ => EVIDENCE_WITHOUT_HEAT * f64::from(node.is_refusing),
+    };
+    board.nodes.iter().filter(has_time).map(evidence).fold(0.0, f64::max)
 }
 
 /// The mean length of the queue at a node that is this busy, as in M/M/1, and its slope. Beyond [`FULL`] it goes on
@@ -160,16 +176,14 @@ impl Balancer {
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
             let stands_out = node.newest_load
                 >= STANDS_OUT * (1.0 + DEVIATIONS * gauge.jitter) * gauge.node_load;
-            let is_cramped = is_cramped(node, board, gauge);
-            let added = match excess > 0.0 && is_hot(node, gauge) {
-                is_hot if gauge.is_saturated() && !(is_hot && stands_out || is_cramped) => {
-                    -EVIDENCE
-                }
+            let need = need(node, board, gauge);
+            let is_hot = excess > 0.0 && is_hot(node, gauge);
+            let added = match is_hot && (stands_out || !gauge.is_saturated()) {
                 true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
-                true => excess.min(EVIDENCE_IN_TURN),
-                false if is_cramped => excess.min(EVIDENCE_IN_TURN / 4.0),
-                // Whether that is worth any moves is for the judge to say.
-                false if node.is_suspect => -EVIDENCE,
+                true => excess.clamp(need, EVIDENCE_IN_TURN),
+                false if need > 0.0 => need,
+                // Whether a node that is only late is worth any moves is for the judge to say.
+                false if gauge.is_saturated() || node.is_suspect => -EVIDENCE,
                 false => excess.min(EVIDENCE_WITHOUT_HEAT),
             };
             let evidence = (before + added).max(0.0);
@@ -182,7 +196,7 @@ impl Balancer {
             |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
         let proven = board.nodes.iter().filter(is_proven);
         let is_urgent =
-            |node| is_hot(node, gauge) || is_swamped(node, gauge) || is_cramped(node, board, gauge);
+            |node| is_hot(node, gauge) || is_swamped(node, gauge) || need(node, board, gauge) > 0.0;
         if let Some(is_urgent) = proven.map(is_urgent).max() {
             self.is_urgent = is_urgent;
             self.evidence.clear();
@@ -192,8 +206,8 @@ impl Balancer {
             (self.turns_left, self.par) = (EPISODE, par(gauge));
         }
         if self.turns_left > 0 {
-            self.turns_left -= 1;
             self.level(board, gauge, ration);
+            self.turns_left -= u32::from(board.pace > 0);
         }
     }
 
@@ -201,7 +215,8 @@ impl Balancer {
     fn level(&mut self, board: &mut Board, gauge: &Gauge, ration: &mut Ration) {
         self.relieved.retain(|id| board.view.map.members.contains_key(id));
         let pressed = |node: &Node| {
-            node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance(node, gauge, self.jitter))
+            let chance = if node.is_refusing { 0.0 } else { chance(node, gauge, self.jitter) };
+            node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance)
         };
         let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
             .filter(|at| pressed(&board.nodes[*at]))
@@ -211,13 +226,17 @@ impl Balancer {
                 (at, pieces)
             })
             .collect();
-        while !board.spent() {
+        while !board.spent() && board.pace > 0 {
             sources.retain(|(at, pieces)| !pieces.is_empty() && pressed(&board.nodes[*at]));
             let pressure = |at: usize| board.nodes[at].pressure_with(0.0);
             let most = sources.iter_mut().max_by(|a, b| pressure(a.0).total_cmp(&pressure(b.0)));
             let Some((from, pieces)) = most else { return };
             let piece = pieces.pop().expect("sources with no shards were dropped");
-            if let Some((to, change)) = target(board, *from, &piece, gauge) {
+            // Cold shards take many moves to gain little, so they stop short.
+            let is_enough = board.nodes[*from].pressure_with(0.0) < self.par + LEAST_MARGIN / 2.0;
+            if is_enough && !gauge.is_weighty(&piece) && board.nodes.iter().any(|it| it.is_extra) {
+                pieces.clear();
+            } else if let Some((to, change)) = target(board, *from, &piece, gauge) {
                 if !self.is_urgent
                     && !change.iter().chain([&piece]).all(|_| ration.take(board.view))
                 {
@@ -245,7 +264,9 @@ fn target(
     let source = &board.nodes[from];
     let before = source.pressure_with(0.0);
     // One that has just turned slow still has the pressure of a fast one.
-    let is_well = |node: &Node| !node.is_suspect && (node.busy < FULL || gauge.is_saturated());
+    let is_well = |node: &Node| {
+        !node.is_suspect && !node.is_refusing && (node.busy < FULL || gauge.is_saturated())
+    };
     let busy = |pressures: [f64; 2]| pressures.map(|it| it * gauge.busy);
     let offer = |to: usize| {
         let taker = Some(&board.nodes[to]).filter(|it| is_well(it))?;

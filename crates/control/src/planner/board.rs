@@ -49,6 +49,10 @@ pub(super) struct Node {
     pub open: bool,
     /// It is late just now, and so is given no shards to relieve others.
     pub is_suspect: bool,
+    /// It stewards only to take load off the others, so it is owed no share of the shards.
+    pub is_extra: bool,
+    /// Its writes keep being refused.
+    pub is_refusing: bool,
     pub is_detached: bool,
     pub budget: u64,
     pub holding: Holding,
@@ -60,7 +64,7 @@ pub(super) struct Node {
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
-    /// The share of a core that it can have, and the share of that for which it was busy, by its last few reports.
+    /// The share of a core that it can have, and the share of what it can do that it has needed, by its last few reports.
     pub capacity: f64,
     pub busy: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
@@ -148,6 +152,8 @@ pub(super) struct Board<'a> {
     pub advice: BTreeMap<ShardId, Advice>,
     /// How much more advice this turn may give.
     allowance: usize,
+    /// How much of that may be moves that could wait.
+    pub pace: usize,
     /// The keys that all tables are made for.
     pub capacity: u64,
 }
@@ -167,13 +173,14 @@ impl<'a> Board<'a> {
                     && !view.group.relieves(id)
                     && reports.last(id).is_some(),
                 is_suspect: view.group.judge.suspects(id),
+                is_extra: view.group.judge.has_emptied(id),
                 is_detached: reports.last(id).is_some_and(|report| report.is_detached),
                 budget: member.applicant.index_budget,
                 last_indexes: reports.last_indexes(id).map(|last| last.shard).collect(),
                 ..Node::default()
             })
             .collect();
-        Self { view, nodes, advice: BTreeMap::new(), allowance, capacity: 0 }
+        Self { view, nodes, advice: BTreeMap::new(), allowance, pace: allowance, capacity: 0 }
     }
 
     /// All that the rules know of the nodes, apart from their shards and loads.
@@ -234,7 +241,7 @@ impl<'a> Board<'a> {
 
     /// Whether a shard may change its steward in this turn.
     pub fn movable(&self, piece: &Piece) -> bool {
-        self.free(piece) && !self.view.moves.within(piece.id, DWELL, self.view.now)
+        self.pace > 0 && self.free(piece) && !self.view.moves.within(piece.id, DWELL, self.view.now)
     }
 
     /// The shard that a node which is full of owned ones could give `from` in exchange for a far hotter one.
@@ -289,5 +296,6 @@ impl<'a> Board<'a> {
         let epoch = self.view.map.shards[piece.id.index()].epoch;
         self.advice.insert(piece.id, Advice { shard: piece.id, epoch, placement });
         self.allowance = self.allowance.saturating_sub(1);
+        self.pace = self.pace.saturating_sub(usize::from(from != to));
     }
 }

@@ -13,7 +13,7 @@ use crate::reports::{Heard, Reports};
 use crate::view::View;
 
 /// What ordering a write costs a steward, in lookups: it is logged twice and written back twice.
-const WRITE_COST: f32 = 4.0;
+pub(super) const WRITE_COST: f32 = 4.0;
 /// The weight of the newest reports in the load that moves follow.
 const QUICK: f32 = 0.6;
 /// Their weight in the heat that ownership follows.
@@ -82,7 +82,7 @@ impl Heat {
         }
         let is_arriving = |id| view.moves.within(id, ARRIVING, view.now);
         for (from, heard) in reports.fresh(view.awake) {
-            let per_second = 1e6 / heard.report.micros.max(10_000) as f32;
+            let per_second = heard.per_second();
             let stride = heard.report.stride() as f32;
             for (shard, lookups) in &heard.report.direct {
                 if let Some(shard) = self.shards.get_mut(shard.index()) {

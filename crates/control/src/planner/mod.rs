@@ -2,6 +2,7 @@
 
 mod balance;
 mod board;
+mod ceilings;
 mod division;
 mod heat;
 mod ownership;
@@ -117,7 +118,13 @@ impl Planner {
     /// The members to deal shards to, and to give recoveries.
     pub fn takers(&self, view: View) -> Vec<Incarnation> {
         let reserves = self.reserves.list(view);
-        view.group.fit().filter(|id| !reserves.contains(id)).collect()
+        let is_slow = |id| view.group.judge.suspects(id) || self.gauge.ceilings.is_held_back(id);
+        let fit = view.group.fit().filter(|id| !reserves.contains(id));
+        let (slow, mut takers): (Vec<_>, Vec<_>) = fit.partition(|id| is_slow(*id));
+        if slow.len() >= takers.len() {
+            takers.extend(slow);
+        }
+        takers
     }
 
     /// Whether a turn would find what the last one did. Only time could change that, so one is still taken now and then.
@@ -170,6 +177,9 @@ impl Planner {
                 board.nodes.iter().any(|node| node.id == id && (node.serving || node.draining))
             });
         spread::drain(board, policy != Policy::Pooled);
+        if self.gauge.loaded {
+            board.pace = board.pace.min(balance::PACE);
+        }
         match policy {
             Policy::Planner if calm && !self.fitter.catching_up() => {
                 self.balancer.plan(board, &self.gauge, &mut self.ration)
@@ -177,13 +187,9 @@ impl Planner {
             Policy::Rank if self.turns.is_multiple_of(RANK_TURNS) => self.ranker.plan(board),
             _ => {}
         }
-        // Shards go back to a node that was late only once the others need its help.
-        let is_needed = self.gauge.is_live && self.gauge.is_saturated();
-        let judge = &board.view.shared.group.judge;
+        // These get shards only when the others need their help.
         let is_spared = |node: &Node| {
-            self.balancer.relieved.contains(&node.id)
-                || judge.has_emptied(node.id) && !is_needed
-                || node.is_suspect
+            self.balancer.relieved.contains(&node.id) || node.is_extra || node.is_suspect
         };
         if has_settled {
             self.filler.plan(board, by_pressure, is_spared);

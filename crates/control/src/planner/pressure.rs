@@ -4,6 +4,7 @@
 //! every stall and wanders with the host's other tenants, and a move that chases either is wasted.
 //! So busy time only sets each node's cost for a unit of work, slowly, and load does the rest. Both are held
 //! against its *capacity*, which is the share of a core that the rest of its program leaves it.
+//! A node that has shown a [ceiling](super::ceilings) is at least as busy as its load is near that.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::Report;
 
 use super::board::{Board, Node, Piece, Pressure};
+use super::ceilings::Ceilings;
 use super::heat::Heat;
 use crate::reports::Reports;
 
@@ -42,6 +44,10 @@ const STEADY: f64 = 0.12;
 const SHAKEN: u32 = 50;
 /// Once the typical node is this busy, a move mostly chooses whose requests are refused.
 pub(super) const SATURATED: f64 = 0.75;
+/// A node that is busy for this share of its time has none left.
+pub(super) const FULL: f64 = 0.9;
+/// No node counts in the mean as needing more than this many times what it has.
+const HOPELESS: f64 = 4.0;
 /// For normal noise, the median change between two samples is this many standard deviations.
 const MEDIAN_CHANGE: f64 = 0.95;
 /// A shard with less than this share of the mean shard's load stays. Such shards are all that can
@@ -87,8 +93,12 @@ struct Recent {
 #[derive(Debug, Default)]
 pub(super) struct Gauge {
     costs: BTreeMap<Incarnation, Cost>,
-    /// The mean share of busy time.
+    pub ceilings: Ceilings,
+    /// The mean share of busy time, and the same with no regard to ceilings.
     pub busy: f64,
+    threads_busy: f64,
+    /// Whether most of the load is with stewards whose readers are detached.
+    is_heavy: bool,
     /// Whether there is enough traffic for pressure to mean anything.
     pub loaded: bool,
     /// Whether lookups outnumber writes, as they do not in a bulk load.
@@ -119,9 +129,15 @@ impl Gauge {
         let serving = || board.nodes.iter().filter(|node| node.serving);
         let mean_load = mean(serving().map(|node| node.load));
         let mean_newest = mean(serving().map(|node| node.newest_load)).max(1.0);
-        let shares: Vec<_> = serving().filter_map(|n| Some((n, reports.last(n.id)?))).collect();
+        let detached = mean(serving().map(|node| node.load * f64::from(node.is_detached)));
+        self.is_heavy = detached * 2.0 > mean_load;
+        let shares = serving().filter_map(|node| Some((node, reports.last(node.id)?)));
+        let (shares, unmeasured): (Vec<_>, Vec<_>) =
+            shares.partition(|(_, report)| !self.would_detach(report));
+        let unmeasured = Vec::from_iter(unmeasured.iter().map(|(node, _)| node.id));
         let mean_busy = mean(shares.iter().map(|(_, report)| busy_share(report)));
-        self.busy += (mean_busy - self.busy) * 0.3;
+        self.threads_busy += (mean_busy - self.threads_busy) * 0.3;
+        self.busy = self.threads_busy;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
         let surplus = heat.shards.iter().map(|it| it.direct + it.quick.lookups - it.quick.writes);
         self.is_live = surplus.sum::<f32>() > 0.0;
@@ -129,10 +145,13 @@ impl Gauge {
         if !self.loaded {
             return;
         }
-        self.recent.retain(|id, _| view.map.members.contains_key(id));
+        self.recent.retain(|id, _| view.map.members.contains_key(id) && !unmeasured.contains(id));
         self.follow(&shares, mean_newest);
-        // A spell of lateness says nothing of what a node costs afterwards.
-        let samples = shares.iter().filter(|(node, _)| !node.is_suspect).map(|(node, report)| {
+        // Neither a spell of lateness nor one with little to steward says what a node costs afterwards.
+        self.node_load = mean_load;
+        let tells = |node: &Node| !node.is_suspect && !self.stands_by(node);
+        let samples = Vec::from_iter(shares.iter().filter(|(node, _)| tells(node)));
+        let samples = samples.iter().map(|(node, report)| {
             let busy = (report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0);
             (node.id, (busy.max(IDLE / 4.0) / work(node, node.newest_load / mean_newest)).ln())
         });
@@ -141,7 +160,6 @@ impl Gauge {
             self.costs.entry(id).or_default().learn(sample - usual, self.wander)
         });
 
-        self.node_load = mean_load;
         self.round_trip = view.group.judge.round_trip().as_secs_f64();
         self.shard_load = mean_load / mean(serving().map(|node| node.holding.shards().into()));
         // The median, so that one node that really changes is not excused by its own change.
@@ -150,16 +168,37 @@ impl Gauge {
         let cost = |id| {
             self.costs.get(&id).map_or(1.0, |it| it.lasting.exp().clamp(0.25, 4.0)) / capacity(id)
         };
-        let mean_use =
-            mean(serving().map(|node| cost(node.id) * work(node, node.load / mean_load)));
+        let uses = shares.iter().map(|(node, _)| cost(node.id) * work(node, node.load / mean_load));
+        let scale = self.threads_busy / mean(uses);
+        for node in &mut board.nodes {
+            node.busy = self.recent.get(&node.id).map_or(0.0, |it| it.busy);
+        }
+        self.ceilings.learn(board, reports, mean_load);
         for node in &mut board.nodes {
             // A change in all nodes' load together shows here first, and is no imbalance.
             node.newest_load *= mean_load / mean_newest;
-            let [none, usual] = [0.0, 1.0].map(|it| cost(node.id) / mean_use * work(node, it));
-            node.pressure = Pressure { base: none, slope: (usual - none) / mean_load };
-            node.busy = self.recent.get(&node.id).map_or(0.0, |it| it.busy);
+            node.is_detached |= unmeasured.contains(&node.id);
+            let [none, usual] = [0.0, 1.0].map(|it| scale * cost(node.id) * work(node, it));
+            let by_thread = Pressure { base: none, slope: (usual - none) / mean_load };
+            let steepness = self.ceilings.of(node.id).map_or(0.0, f64::recip);
+            let (slope, busy) = (by_thread.slope.max(steepness), by_thread.at(node.load));
+            let base = busy.max(node.load * steepness) - node.load * slope;
+            node.pressure = Pressure { base, slope };
+            node.busy = node.busy.max(node.load * steepness);
             node.capacity = capacity(node.id);
         }
+        // A node that serves next to nothing would otherwise make all the others look idle.
+        self.busy =
+            mean(board.serving().map(|at| board.nodes[at].pressure_with(0.0).min(HOPELESS)));
+        for Node { pressure, .. } in &mut board.nodes {
+            *pressure =
+                Pressure { base: pressure.base / self.busy, slope: pressure.slope / self.busy };
+        }
+    }
+
+    /// Whether a node is busy with lookups that would get another thread if it had a steward's usual load.
+    pub fn would_detach(&self, report: &Report) -> bool {
+        self.is_heavy && report.may_detach && !report.is_detached
     }
 
     /// Takes in each serving node's newest busy time and load.
@@ -185,6 +224,11 @@ impl Gauge {
         self.shaken = if is_shaken { SHAKEN } else { self.shaken.saturating_sub(1) };
     }
 
+    /// Whether a node is there to take load, and has little yet.
+    pub fn stands_by(&self, node: &Node) -> bool {
+        node.is_extra && node.load < self.node_load / 2.0
+    }
+
     pub fn is_steady(&self) -> bool {
         self.loaded_turns >= ONSET && self.jitter < STEADY
     }
@@ -208,7 +252,7 @@ impl Gauge {
 }
 
 /// The lower one, if there are two.
-fn median(values: impl Iterator<Item = f64>) -> f64 {
+pub(super) fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut all: Vec<f64> = values.collect();
     all.sort_by(f64::total_cmp);
     all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)

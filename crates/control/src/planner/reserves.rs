@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
 use hotshard_format::table::Geometry;
-use hotshard_map::INDEX_BYTES_PER_KEY;
+use hotshard_map::{INDEX_BYTES_PER_KEY, Report};
 
 use super::board::{Board, DWELL};
 use super::pressure::{Gauge, busy_share, mean};
 use crate::Config;
-use crate::ages::Aged;
 use crate::clock::Streak;
 use crate::reports::Reports;
 use crate::view::View;
@@ -29,6 +28,8 @@ const TOO_BUSY: f64 = 0.7;
 const FOR: Duration = Duration::from_secs(3);
 /// A reserve's own lookups can take most of its time. So once writes are refused, this share is enough.
 const WHEN_REFUSING: f64 = 0.85;
+/// Refusals may have a cause that no steward changes. They call more only if the last call let this many times as much through.
+const HELPED: f64 = 1.05;
 /// Up to a quarter are released when the rest would have been half as busy as that for this long. The time doubles whenever
 /// some are called back, so many times at most.
 const LULL: (Duration, u32) = (Duration::from_secs(60), 6);
@@ -40,7 +41,9 @@ pub(super) struct Reserves {
     /// How many stewards the load has been found to need.
     needed: usize,
     too_busy: Streak,
-    refusals: Aged<u64>,
+    /// The stewards' load when more were last called for refusals, until those have ended.
+    carried: f64,
+    served: Streak,
     /// Those that have been released, and still have shards.
     released: BTreeSet<Incarnation>,
     lull: Streak,
@@ -95,6 +98,8 @@ impl Reserves {
                 node.open = false;
             }
         }
+        let extras = extras(board);
+        board.nodes.iter_mut().for_each(|node| node.is_extra |= extras.contains(&node.id));
     }
 
     /// Notes whether the stewards need help, or fewer would do. A bulk load keeps any number of them busy.
@@ -103,21 +108,25 @@ impl Reserves {
         let reserves = self.list_for(view, index_bytes);
         let serving = board.serving().map(|at| &board.nodes[at]);
         let mut stewards = Vec::from_iter(serving.filter(|it| !self.released.contains(&it.id)));
-        let is_detached = |id| reports.last(id).is_some_and(|report| report.is_detached);
         // What a steward has to do even with no shards.
-        let own = match stewards.iter().filter(|it| is_detached(it.id)).count() * 2 > stewards.len()
-        {
-            true => 0.0,
-            false => mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share)),
-        };
-        self.refusals.follow(reports.totals.writes_refused, view.awake);
-        let is_refusing = view.awake - self.refusals.since < FOR / 3;
+        let own = reserves.iter().filter_map(|id| reports.last(*id));
+        let has_thread = |it: &Report| it.is_detached || gauge.would_detach(it);
+        let own = mean(own.map(|it| if has_thread(it) { 0.0 } else { busy_share(it) }));
+        let is_refusing = stewards.iter().any(|it| it.is_refusing);
+        let carried: f64 = stewards.iter().map(|it| it.load).sum();
+        if self.served.lasted(!is_refusing, FOR, view.awake) {
+            self.carried = 0.0;
+        }
         let most = gauge.busy * if is_refusing && gauge.is_live { WHEN_REFUSING } else { 0.5 };
-        let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && own < most;
+        let too_busy = gauge.busy > TOO_BUSY
+            && !reserves.is_empty()
+            && own < most
+            && carried > HELPED * self.carried;
         let is_telling = gauge.is_live || gauge.has_been_steady();
         let (count, least) = (stewards.len(), least_stewards(view));
         if self.too_busy.lasted(too_busy && is_telling, FOR, view.awake) {
             (self.needed, self.too_busy) = ((count * 5).div_ceil(4), Streak::default());
+            self.carried = if is_refusing { carried } else { 0.0 };
             self.regrets += u32::from(std::mem::take(&mut self.has_shrunk));
         }
 
@@ -137,6 +146,17 @@ impl Reserves {
             (self.needed, self.has_shrunk) = (self.needed.min(kept.len()), true);
         }
     }
+}
+
+/// The nodes beyond those that their least number and the index call for. They have the fewest shards.
+fn extras(board: &Board) -> Vec<Incarnation> {
+    let (view, index_bytes) = (board.view, board.capacity * INDEX_BYTES_PER_KEY);
+    let mut open = Vec::from_iter(board.nodes.iter().filter(|it| it.open));
+    open.sort_by_key(|it| Reverse((it.holding.shards(), it.budget)));
+    let mut open = Vec::from_iter(open.iter().map(|it| it.id));
+    let suffice = |count: &usize| can_hold(view, &open[..*count], index_bytes, THIRDS);
+    let needed = (least_stewards(view)..open.len()).find(suffice);
+    open.split_off(needed.unwrap_or(open.len()))
 }
 
 fn least_stewards(view: View) -> usize {

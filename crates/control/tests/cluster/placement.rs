@@ -125,6 +125,86 @@ fn reserves_are_called_for_stewards_whose_lookups_have_a_thread_of_their_own() {
     assert!(stewards(&cluster).len() > 10);
 }
 
+/// Forty nodes, of which the index calls for 34. Readers go to the tables, and have threads of their own.
+fn six_in_reserve(demand: f64) -> Cluster {
+    let mut cluster = loaded(&Shape { index_budget: 166 * TABLE, ..roomy() }, 14e6);
+    let traffic = &mut cluster.world.traffic;
+    (traffic.direct, traffic.is_detached, traffic.fixed_share) = (1.0, true, 0.2);
+    (traffic.demand, traffic.hot_set) = (demand, HotSet::AUCTION);
+    assert_eq!(stewards(&cluster).len(), 34);
+    cluster
+}
+
+#[test]
+fn the_last_reserves_take_hot_shards_in_an_overload_and_no_share_of_the_rest_afterwards() {
+    let mut cluster = six_in_reserve(0.9);
+    for _ in 0..4 {
+        cluster.shift(&Vec::from_iter(0..40));
+        cluster.run(ms(10_000));
+    }
+    let (count, moves) = (stewards(&cluster).len(), cluster.status().moves);
+    assert!(count == 40 && moves < 4096 / 10, "{count} stewards after {moves} moves");
+    cluster.world.traffic.demand = 0.0;
+    cluster.elect(1);
+    cluster.run(ms(15_000));
+    assert_eq!(cluster.status().moves, moves);
+}
+
+fn is_refusing(cluster: &Cluster) -> bool {
+    cluster.world.traffic.refused.values().any(|writes| *writes > 0.0)
+}
+
+#[test]
+fn reserves_are_called_while_writes_are_refused_although_no_thread_is_busy() {
+    let mut cluster = read_directly(&roomy(), 0.1);
+    cluster.nodes.iter_mut().for_each(|node| node.ceiling = Some(5e6 / 12.0));
+    cluster.run(ms(1000));
+    cluster.within(ms(10_000), |c| !is_refusing(c));
+    cluster.run(ms(15_000));
+    let count = stewards(&cluster).len();
+    assert!((13..=22).contains(&count) && !is_refusing(&cluster), "{count}");
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
+fn refusals_that_more_stewards_do_not_end_call_them_only_once() {
+    let mut cluster = read_directly(&roomy(), 0.1);
+    cluster.world.traffic.pool_serves = 0.7;
+    cluster.run(ms(40_000));
+    let (count, moves) = (stewards(&cluster).len(), cluster.status().moves);
+    assert!(count <= 13 && moves < 4096 / 4, "{count} stewards after {moves} moves");
+}
+
+#[test]
+fn a_steward_whose_writes_are_refused_keeps_what_it_can_carry_and_is_dealt_no_more() {
+    let mut cluster = six_in_reserve(0.3);
+    cluster.world.traffic.hosts = Hosts::SHARED;
+    cluster.run(ms(3000));
+    let (all, fair) = (stewards(&cluster), 4096 / 34);
+    let crowded = cluster.nodes[all[0]].id.unwrap();
+    let held = |c: &Cluster| {
+        c.map().shards.iter().filter(|row| row.placement.steward == crowded).count() as u64
+    };
+    (cluster.nodes[all[0]].ceiling, cluster.nodes[all[0]].delay) = (Some(14e6 / 68.0), ms(2));
+    cluster.run(ms(3000));
+    let (kept, moves) = (held(&cluster), cluster.status().moves);
+    assert!(!is_refusing(&cluster) && kept < fair / 2 && moves <= fair, "{kept} {moves}");
+    cluster.nodes[all[1]].running = false;
+    cluster.run(ms(10_000));
+    assert!(held(&cluster) <= kept && !is_refusing(&cluster), "{}", held(&cluster));
+}
+
+#[test]
+fn refusals_that_soon_pass_move_nothing() {
+    let mut cluster = read_directly(&shape(), 0.3);
+    for nth in 0..20 {
+        cluster.nodes[nth % 5].ceiling = Some(1000.0);
+        cluster.run(ms(800));
+        cluster.nodes[nth % 5].ceiling = None;
+    }
+    assert_eq!(cluster.status().moves, 0);
+}
+
 /// Runs at this demand for so many seconds, and returns the number of stewards.
 fn stewards_after(cluster: &mut Cluster, demand: f64, seconds: u64) -> usize {
     cluster.world.traffic.demand = demand;

@@ -95,6 +95,8 @@ pub struct Context {
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
+    /// See [`hotshard_map::Report::refused`].
+    pub refused: FxHashMap<Incarnation, u32>,
     pub scheduler: Scheduler,
     pub background: Budget,
     /// The steward has had nothing left over at some time since the last round.
@@ -147,6 +149,7 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
+            refused: FxHashMap::default(),
             background: Budget::default(),
             has_caught_up: false,
             wake: Moment::NEVER,

@@ -16,6 +16,7 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
+    shed_reported: u64,
     /// See [`Node::set_fullness`].
     fullness: f64,
     /// When the pool round that was last seen began.
@@ -164,13 +165,18 @@ impl Node {
 
     fn report(&mut self) -> Report {
         let ((direct, hot_keys), copy_bytes) = (self.heat(), self.copy_bytes());
-        let (ctx, reporter) = (&self.ctx, &mut self.reporter);
+        let (ctx, reporter) = (&mut self.ctx, &mut self.reporter);
+        // A node that turns its own lookups away is no witness to what holds its writes up.
+        let shed = ctx.counters.lookups_shed;
+        let is_witness = std::mem::replace(&mut reporter.shed_reported, shed) == shed;
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
             busy_micros: busy.as_micros() as u64,
             is_detached: self.lender.is_reading(),
+            may_detach: self.lender.may_detach(),
+            refused: ctx.refused.drain().filter(|_| is_witness).collect(),
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,

@@ -507,6 +507,7 @@ fn failed(ctx: &mut Context, work: Work, error: Error) -> Done {
         }
         Work::Write(mut writing) => {
             writing.take_back(ctx);
+            writing.blame_steward(ctx, &error);
             ctx.counters.writes_refused += u64::from(error == Error::TryAgain);
             ctx.counters.writes_unknown += u64::from(error == Error::Unknown);
             Done::Write(Err(error))

@@ -262,6 +262,16 @@ impl Writing {
         Ok(())
     }
 
+    /// Counts a live write against its steward, if it was on its way there and ran out of time.
+    pub(super) fn blame_steward(&self, ctx: &mut Context, error: &Error) {
+        let is_late = matches!(error, Error::TryAgain | Error::Unknown)
+            && self.lane() == Lane::Live
+            && ctx.map.globals.space != Space::Tight;
+        if let Some(shard) = self.shard.filter(|_| is_late) {
+            *ctx.refused.entry(ctx.shard(shard).placement.steward).or_default() += 1;
+        }
+    }
+
     /// Takes note that no steward has it any more, which frees its credit. Says whether other writes wait for that.
     #[inline]
     pub(super) fn take_back(&mut self, ctx: &mut Context) -> bool {

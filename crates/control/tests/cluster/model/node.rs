@@ -49,6 +49,8 @@ pub struct Node {
     drift: f64,
     /// The share of its only core that the rest of its program takes.
     pub taken: f64,
+    /// The lookups a second whose writes its links can carry.
+    pub ceiling: Option<f64>,
     /// What its links add to each round trip.
     pub delay: Duration,
     strain: Strain,
@@ -258,7 +260,7 @@ impl Node {
 
     fn report(&mut self, id: Incarnation, now: Moment, world: &mut World) -> Report {
         self.drift = world.traffic.hosts.drift(self.drift, &mut world.random);
-        let (traffic, random) = (&world.traffic, &mut world.random);
+        let (traffic, random) = (&mut world.traffic, &mut world.random);
         let report = match &traffic.recording {
             Some(recording) => {
                 let turn = (now - Moment(0)).div_duration_f64(RENEWAL) as usize;
@@ -266,12 +268,11 @@ impl Node {
                 let share = traffic.demand_on(id, &self.map, self.slowness) / traffic.demand;
                 traffic.report_with(id, &self.map, (served, busy * share), random)
             }
-            None => traffic.report(id, &self.map, self.slowness_now(), random),
+            None => traffic.report(id, &self.map, (self.slowness_now(), self.ceiling), random),
         };
         self.strain = traffic.strain(&report, self.slowness_now());
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
-        self.steward.counters.writes_refused += u64::from(report.busy_micros == report.micros);
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
         let rows =
             self.steward.shards.iter().map(|&shard| (shard, &self.map.shards[shard.index()]));

@@ -1,5 +1,6 @@
 //! Requests for each shard, and what they cost the nodes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ShardId};
@@ -96,6 +97,10 @@ pub struct Traffic {
     pub only_writes: bool,
     /// What nodes say of their readers.
     pub is_detached: bool,
+    /// By steward, the writes that were refused in the time of its last report.
+    pub refused: BTreeMap<Incarnation, f64>,
+    /// The share of all requests that the pool can serve.
+    pub pool_serves: f64,
 }
 
 impl Traffic {
@@ -114,6 +119,8 @@ impl Traffic {
             direct: 0.0,
             only_writes: false,
             is_detached: false,
+            refused: BTreeMap::new(),
+            pool_serves: 1.0,
         }
     }
 
@@ -136,12 +143,18 @@ impl Traffic {
         self.demand * slowness * (self.fixed_share + (1.0 - self.fixed_share) * share)
     }
 
-    /// A report's load and busy time.
+    /// The lookups a second in a node's shards.
+    pub fn rate_at(&self, id: Incarnation, map: &Map) -> f64 {
+        let own = map.all_shards().filter(|(_, row)| row.placement.steward == id);
+        own.map(|(shard, _)| self.rates[shard.index()]).sum()
+    }
+
+    /// A report's load and busy time. The node's link carries the writes of `ceiling` lookups a second.
     pub fn report(
-        &self,
+        &mut self,
         id: Incarnation,
         map: &Map,
-        slowness: f64,
+        (slowness, ceiling): (f64, Option<f64>),
         random: &mut Xoshiro256PlusPlus,
     ) -> Report {
         let demand = self.demand_on(id, map, slowness);
@@ -149,7 +162,13 @@ impl Traffic {
             * Normal::new(1.0, self.noise).unwrap().sample(random);
         let busy = noisy + self.hosts.stalled(random);
         let served = if self.reports_demand { 1.0 } else { 1.0 / demand.max(1.0) };
-        self.report_with(id, map, (served, busy), random)
+        let rate = self.rate_at(id, map);
+        let served = served.min(ceiling.map_or(1.0, |it| it / rate)).min(self.pool_serves);
+        self.refused.insert(id, (1.0 - served) * rate * WRITES_PER_LOOKUP * RENEWAL.as_secs_f64());
+        let mut report = self.report_with(id, map, (served, busy), random);
+        let shares = self.refused.iter().map(|(id, all)| (*id, all / map.members.len() as f64));
+        report.refused = shares.map(|(id, it)| (id, it as u32)).filter(|it| it.1 > 0).collect();
+        report
     }
 
     pub fn strain(&self, report: &Report, slowness: f64) -> Strain {

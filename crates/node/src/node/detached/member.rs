@@ -62,6 +62,11 @@ impl Lender {
         self.progress.is_ready
     }
 
+    /// Whether there is a reader to detach, and a core for it.
+    pub fn may_detach(&self) -> bool {
+        self.has_reader && !self.is_crowded
+    }
+
     /// The period of its rounds, or zero if they are not paced.
     pub fn period(&self) -> Duration {
         self.progress.period
