@@ -154,8 +154,11 @@ pub(crate) enum Step {
     Ration(bool),
     /// Gives up the room of nodes that have been gone for long.
     KeepRoomFor(Crew),
-    /// Raises the cluster's version.
-    Adopt(ClusterVersion),
+    /// Raises the cluster's version, unless a member does not know it, or one has been removed since `evicted`.
+    Finalize {
+        version: ClusterVersion,
+        evicted: MapVersion,
+    },
     /// Says in which rack a server is.
     Label {
         incarnation: u64,
@@ -185,6 +188,11 @@ pub(crate) enum Step {
     /// The process of this evicted life may still run, so later leaders wait for its stranded indexes too.
     AwaitHolder(Incarnation, hotshard_map::Applicant),
     Feed(FeedStep),
+    /// Gives the [import](hotshard_map::Import) to this run, or ends it, unless it has changed `after` that version.
+    Import {
+        run: Option<u64>,
+        after: MapVersion,
+    },
 }
 
 /// What the leader decides about ledgers.

@@ -33,7 +33,7 @@ pub use doubts::Doubts;
 pub use feed::{Border, Feed, FeedChange, FeedProposal, Item, Ledger, Topic};
 pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
 pub use harm::{Harm, Harms};
-pub use map::{Ageing, Change, Delta, Globals, Map, Settings, Space};
+pub use map::{Ageing, Change, Delta, Globals, Import, Map, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
     Advice, Errand, Grant, HotKey, LastIndex, MOST_GRACE, PING, PoolLink, REDIAL_AFTER, Reach,
@@ -45,5 +45,5 @@ pub use restores::{Guard, RestoreStep, Restores, Run, overlap};
 pub use rows::*;
 pub use stubs::{StubChange, Stubs};
 pub use twin::Twin;
-pub use version::ClusterVersion;
+pub use version::{ClusterVersion, Unsupported};
 pub use watermark::{Post, Watermarks};

@@ -163,6 +163,8 @@ pub struct Grant {
     pub clock: Moment,
     /// When it started, which tells it from the processes that had its id before.
     pub started: Moment,
+    /// A node that cannot keep to it may not even be able to read the map.
+    pub cluster_version: crate::ClusterVersion,
 }
 
 /// The planner's wish for a shard, sent to its steward, who reshapes it if the epoch still matches.
@@ -203,11 +205,12 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
-    pub release: Option<hotshard_wire::Release>,
     /// Its lookups would get another thread, and that a core, if it had more to do as a steward.
     pub may_detach: bool,
     /// For each steward, how many of this node's live writes it did not take or answer in time.
     pub refused: Vec<(Incarnation, u32)>,
+    /// When the certificate of its Redis port expires, in seconds since 1970.
+    pub certificate_expires: Option<i64>,
 }
 
 impl Report {

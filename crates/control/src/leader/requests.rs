@@ -42,7 +42,31 @@ impl Leader {
                 Ok(Progress::Pending(0))
             }
             Request::Restore(_) => Ok(Progress::Done),
+            Request::Import { run, after } if view.map.globals.import.changed == after => {
+                self.batcher.push(Step::Import { run, after });
+                Ok(Progress::Pending(0))
+            }
+            Request::Import { .. }
+                if view.map.globals.settled < view.map.globals.import.changed =>
+            {
+                Ok(Progress::Pending(0))
+            }
+            Request::Import { .. } => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
+            Request::Finalize(version) if view.map.allows(version) => Ok(Progress::Done),
+            Request::Finalize(version) => {
+                // One of an earlier release could never bring its index back.
+                let holders = view.state.index_holders().into_iter();
+                let holders = holders.filter_map(|id| view.roll.may_return(id, view.now));
+                let old = holders.filter(|it| !it.knows(version)).map(|it| it.address.clone());
+                match Vec::from_iter(old) {
+                    old if old.is_empty() => {}
+                    old => return Err(Refusal::MayHoldIndexes(old)),
+                }
+                let evicted = view.map.globals.last_eviction;
+                self.batcher.push(Step::Finalize { version, evicted });
+                Ok(Progress::Pending(0))
+            }
         }
     }
 

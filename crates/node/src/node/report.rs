@@ -19,6 +19,7 @@ pub struct Reporter {
     shed_reported: u64,
     /// See [`Node::set_fullness`].
     fullness: f64,
+    certificate_expires: Option<i64>,
     /// When the pool round that was last seen began.
     pool_round: Moment,
     /// The longest pool round in the time of each recent report, the present one first.
@@ -95,6 +96,10 @@ impl Node {
         self.reporter.fullness = share;
     }
 
+    pub fn set_certificate_expiry(&mut self, seconds: i64) {
+        self.reporter.certificate_expires = Some(seconds);
+    }
+
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
@@ -114,6 +119,7 @@ impl Node {
                     (ctx.config.address.clone(), ctx.config.index_budget());
                 let applicant = Applicant {
                     nonce: self.nonce,
+                    release: hotshard_wire::Release::THIS,
                     redis_address: ctx.config.redis_address.clone(),
                     address,
                     index_budget,
@@ -180,7 +186,7 @@ impl Node {
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,
-            release: Some(hotshard_wire::Release::THIS),
+            certificate_expires: self.reporter.certificate_expires,
             has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys,
             copy_bytes,
