@@ -118,9 +118,11 @@ impl Helm {
     /// Rests in the place of an engine that this thread drives, and takes no turn. Returns false if that has work
     /// after all, or another thread has it.
     pub fn rest(&self, span: Duration) -> bool {
-        let Some(_engine) = self.engine.try_lock() else { return false };
+        let Some(mut engine) = self.engine.try_lock() else { return false };
+        let began = Moment(boot_nanos());
         self.inlet.rest(span);
         self.inlet.end_rest();
+        engine.iter_mut().for_each(|engine| engine.rested += Moment(boot_nanos()) - began);
         !self.inlet.has_rung()
     }
 
