@@ -102,6 +102,16 @@ impl Node {
         self.steward.slowness = least;
     }
 
+    /// From now on each of its passes first waits for `lag`, or for `count` if it has got a shard since the last.
+    pub fn is_distant(&mut self, lag: Duration, count: Duration) {
+        self.steward.waits = (lag, count);
+    }
+
+    /// From now on it relocates at most so many records in a second.
+    pub fn relocates(&mut self, per_second: f64) {
+        self.steward.most_moved = Some(per_second);
+    }
+
     pub fn has_log(&self) -> bool {
         self.steward.has_log()
     }
@@ -147,9 +157,21 @@ impl Node {
 
     /// Returns messages, each with its coordinator.
     pub fn step(&mut self, now: Moment, world: &mut World) -> Vec<(usize, ToCoordinator)> {
-        self.find_itself();
+        let beat = self.is_beat(now);
+        let mut out = self.renew(now, beat);
+        out.extend(self.work(now, beat, world));
+        out
+    }
+
+    /// Whether it renews and reports in this step.
+    pub fn is_beat(&self, now: Moment) -> bool {
         let steps = RENEWAL.div_duration_f64(STEP) as usize;
-        let beat = (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps);
+        (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps)
+    }
+
+    /// The part of a step that needs no world.
+    pub fn renew(&mut self, now: Moment, beat: bool) -> Vec<(usize, ToCoordinator)> {
+        self.find_itself();
         let hurry = !self.wedged && self.map.globals.awaited > self.confirmed;
         let mut out = Vec::new();
         if beat || hurry {
@@ -162,7 +184,16 @@ impl Node {
                 self.echoes.map(|echo| ToCoordinator::Renew(Renewal { echo, ..renewal }));
             out.extend(renewals.into_iter().enumerate());
         }
-        let for_leader = self.for_leader(now, beat, world);
+        out
+    }
+
+    pub fn work(
+        &mut self,
+        now: Moment,
+        beat: bool,
+        world: &mut World,
+    ) -> Vec<(usize, ToCoordinator)> {
+        let (mut out, for_leader) = (Vec::new(), self.for_leader(now, beat, world));
         if let Some(me) = self.id.filter(|_| beat) {
             let reach = ToCoordinator::Reach(me, self.reach(now, world));
             out.extend((0..COORDINATORS).map(|id| (id, reach.clone())));

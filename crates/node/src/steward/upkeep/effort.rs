@@ -22,11 +22,13 @@ const RECORD: u64 = GENTLE / 50_000;
 /// distant pool would get each pass as one burst, which clients' writes wait behind.
 const MOST_LAG: f64 = 1.0 / 3.0;
 /// No pass is overdue before this long, or before so many times those round trips.
-const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
+const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 2);
 /// The least multiples at any time, while replicas are missing and while puts wait.
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 1.0;
 const SHORTAGE: f64 = 16.0;
+/// For how long after callers were held back it borrows nothing. That spans many of their bursts.
+const GIVE_WAY: Duration = Duration::from_millis(250);
 /// How many of the log's windows may be under way: at any time, and for what the free space calls for. A relocation takes
 /// three round trips and goes ahead of clients' writes, so it has a third of this many shares of a full link.
 const WINDOWS: [usize; 2] = [1, 4];
@@ -120,15 +122,17 @@ impl Effort {
             (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
         };
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
-        ctx.background.assure(Class::Cleaning, rate(multiple), self.aim == Aim::Repair);
+        let borrows = self.aim == Aim::Repair && ctx.now - ctx.callers_held > GIVE_WAY;
+        ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
-    /// Whether the pass has had twice its time, and so long that ending it costs little beside that.
+    /// Whether the pass has had its time, and so long that ending it costs little beside that.
     pub fn is_overdue(&self, now: Moment) -> bool {
-        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.under_way.lag() * OVERDUE.1)
+        let lag = self.under_way.lag();
+        now - self.began > (self.given + lag).max(OVERDUE.0).max(lag * OVERDUE.1)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -221,6 +225,21 @@ mod tests {
             moved.push(effort.records);
         }
         assert!(moved.windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
+    }
+
+    #[test]
+    fn a_repair_gives_way_to_callers_but_never_stops() {
+        let holding_over = |bearable| {
+            repaired(|ctx, records| {
+                if records > bearable {
+                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
+                }
+            })
+        };
+        assert_eq!(
+            [holding_over(0), holding_over(150)].map(|it| (12..=15).contains(&it)),
+            [true; 2]
+        );
     }
 
     #[test]
