@@ -202,7 +202,7 @@ impl Life {
         match message {
             ToCoordinator::Report(id, report) => {
                 let Report { shards, busy_micros, .. } =
-                    self.traffic.report(*id, map, 1.0, &mut self.random);
+                    self.traffic.report(*id, map, (1.0, None), &mut self.random);
                 let hot = HotKey { key: vec![b'k'; 24], requests_per_s: 1000, ..HotKey::default() };
                 (report.shards, report.busy_micros) = (shards, busy_micros);
                 report.hot_keys = vec![hot; HOT_KEYS];
