@@ -9,3 +9,4 @@ These decisions are about loading and dumping files. The [bugs](../../bugs/files
 | [warehouse-exports](warehouse-exports.md) | 2027-01-08 | Folders, Parquet, merges and deletes, and dumps that other programs can read. |
 | [parallel-parsing](parallel-parsing.md) | 2027-01-08 | Why more streams did not speed a load up, and how a file is parsed on several threads. |
 | [loads-from-several-hosts](loads-from-several-hosts.md) | 2027-01-10 | How several hosts load one dump, and how receipts show that all of it arrived. |
+| [sync](sync.md) | 2027-01-10 | How a live Valkey is copied and followed, and why that can never undo a write of a client. |

@@ -17,3 +17,4 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [cluster-clients](cluster-clients.md) | 2027-01-10 | What a node tells cluster clients, so that they outlive it. |
 | [users](users.md) | 2027-01-10 | Where the users of the Redis port differ from those of Valkey. |
 | [tls-handshakes](tls-handshakes.md) | 2027-01-10 | Why another thread answers the hello of a TLS client. |
+| [slow-log](slow-log.md) | 2027-01-10 | How the slow log learns whom a command waited for, at no cost to prompt ones. |
