@@ -49,6 +49,8 @@ pub struct Node {
     drift: f64,
     /// The share of its only core that the rest of its program takes.
     pub taken: f64,
+    /// The lookups a second whose writes its links can carry.
+    pub ceiling: Option<f64>,
     /// What its links add to each round trip.
     pub delay: Duration,
     strain: Strain,
@@ -100,6 +102,16 @@ impl Node {
         self.steward.slowness = least;
     }
 
+    /// From now on each of its passes first waits for `lag`, or for `count` if it has got a shard since the last.
+    pub fn is_distant(&mut self, lag: Duration, count: Duration) {
+        self.steward.waits = (lag, count);
+    }
+
+    /// From now on it relocates at most so many records in a second.
+    pub fn relocates(&mut self, per_second: f64) {
+        self.steward.most_moved = Some(per_second);
+    }
+
     pub fn has_log(&self) -> bool {
         self.steward.has_log()
     }
@@ -145,9 +157,21 @@ impl Node {
 
     /// Returns messages, each with its coordinator.
     pub fn step(&mut self, now: Moment, world: &mut World) -> Vec<(usize, ToCoordinator)> {
-        self.find_itself();
+        let beat = self.is_beat(now);
+        let mut out = self.renew(now, beat);
+        out.extend(self.work(now, beat, world));
+        out
+    }
+
+    /// Whether it renews and reports in this step.
+    pub fn is_beat(&self, now: Moment) -> bool {
         let steps = RENEWAL.div_duration_f64(STEP) as usize;
-        let beat = (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps);
+        (now.0 as usize / STEP.as_nanos() as usize + self.nth * 7).is_multiple_of(steps)
+    }
+
+    /// The part of a step that needs no world.
+    pub fn renew(&mut self, now: Moment, beat: bool) -> Vec<(usize, ToCoordinator)> {
+        self.find_itself();
         let hurry = !self.wedged && self.map.globals.awaited > self.confirmed;
         let mut out = Vec::new();
         if beat || hurry {
@@ -160,7 +184,16 @@ impl Node {
                 self.echoes.map(|echo| ToCoordinator::Renew(Renewal { echo, ..renewal }));
             out.extend(renewals.into_iter().enumerate());
         }
-        let for_leader = self.for_leader(now, beat, world);
+        out
+    }
+
+    pub fn work(
+        &mut self,
+        now: Moment,
+        beat: bool,
+        world: &mut World,
+    ) -> Vec<(usize, ToCoordinator)> {
+        let (mut out, for_leader) = (Vec::new(), self.for_leader(now, beat, world));
         if let Some(me) = self.id.filter(|_| beat) {
             let reach = ToCoordinator::Reach(me, self.reach(now, world));
             out.extend((0..COORDINATORS).map(|id| (id, reach.clone())));
@@ -259,7 +292,7 @@ impl Node {
 
     fn report(&mut self, id: Incarnation, now: Moment, world: &mut World) -> Report {
         self.drift = world.traffic.hosts.drift(self.drift, &mut world.random);
-        let (traffic, random) = (&world.traffic, &mut world.random);
+        let (traffic, random) = (&mut world.traffic, &mut world.random);
         let report = match &traffic.recording {
             Some(recording) => {
                 let turn = (now - Moment(0)).div_duration_f64(RENEWAL) as usize;
@@ -267,12 +300,11 @@ impl Node {
                 let share = traffic.demand_on(id, &self.map, self.slowness) / traffic.demand;
                 traffic.report_with(id, &self.map, (served, busy * share), random)
             }
-            None => traffic.report(id, &self.map, self.slowness_now(), random),
+            None => traffic.report(id, &self.map, (self.slowness_now(), self.ceiling), random),
         };
         self.strain = traffic.strain(&report, self.slowness_now());
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
-        self.steward.counters.writes_refused += u64::from(report.busy_micros == report.micros);
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
         let rows =
             self.steward.shards.iter().map(|&shard| (shard, &self.map.shards[shard.index()]));
