@@ -51,6 +51,12 @@ counters! {
     writes,
     /// Writes that ended as not applied for lack of time or room in a queue
     writes_refused,
+    /// Those of them that were turned away at once because their node was refusing lookups
+    writes_shed,
+    /// Writes that waited on this node for credit from their steward, or for one in reach
+    writes_queued,
+    /// Times that a write or a relocation waited for the window of this node's log
+    log_waits,
     /// Writes whose outcome could not be learnt
     writes_unknown,
     /// Writes that this node ordered as a steward

@@ -15,8 +15,9 @@ use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
-/// Before writes are refused, a longer queue is tried: it may be only a crowded host's delay, and the demand a new one.
-const PRESSED_TARGET: Duration = Duration::from_millis(80);
+/// Writes are not refused to keep a queue short: it may be only a crowded host's delay. So once they are pressed, their
+/// credit and their steward's log have this target, until none has been for the second time.
+pub const PRESSED: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(1));
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
@@ -90,6 +91,7 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
+    pressed_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
 }
@@ -113,6 +115,8 @@ pub struct Conditions {
     pub lag: Duration,
     /// The mean of what its origins have [completed](Grant::completed).
     pub share: usize,
+    /// Whether there are live requests that bulk writes must yield to.
+    pub has_live: bool,
 }
 
 /// Both sides, for one session.
@@ -142,7 +146,7 @@ impl Credit {
     pub fn hear(
         &mut self,
         head: &Head,
-        Conditions { now, round_trip, delay, lag, share }: Conditions,
+        Conditions { now, round_trip, delay, lag, share, has_live }: Conditions,
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
@@ -156,17 +160,20 @@ impl Credit {
             round_trip,
             delay,
         };
-        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
+        if head.has(Head::PRESSED) {
+            grant.pressed_until = now + PRESSED.1;
+        }
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), now < grant.pressed_until);
         let target = match (is_bulk, is_pressed) {
-            (_, true) => PRESSED_TARGET,
+            (_, true) => PRESSED.0,
             (true, _) => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
         let even = part(share, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
-        let more = if is_pressed { sample.in_flight } else { 0 };
-        let is_greedy = is_bulk || is_pressed;
-        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
+        let more = if head.has(Head::PRESSED) { sample.in_flight } else { 0 };
+        let (is_greedy, is_patient) = (is_bulk || is_pressed, is_pressed || !has_live);
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }

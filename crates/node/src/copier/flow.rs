@@ -46,7 +46,7 @@ impl Flow {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
         let target = TARGET + ctx.gathering + 2 * ctx.lag;
-        let aim = Aim { target, burst: PIECES.1, share: 0, is_greedy: true };
+        let aim = Aim { target, burst: PIECES.1, share: 0, is_greedy: true, ..Aim::default() };
         self.window.follow(sample, aim, ctx.now);
         self.in_flight -= completed;
     }

@@ -62,10 +62,16 @@ impl Node {
     fn leases_heard(&mut self, peer: Peer, head: &Head) {
         let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
-        let (delay, lag, share) = (self.life.steward.write_delay(ctx), ctx.lag, ctx.peers.share);
+        let steward = &mut self.life.steward;
+        if head.has(Head::PRESSED) {
+            steward.press(ctx.now);
+        }
+        let (delay, lag, share) = (steward.write_delay(ctx), ctx.lag, ctx.peers.share);
+        let has_live = steward.spare.has_live();
         let Some(session) = ctx.peers.session(peer) else { return };
         if let Some(round_trip) = session.transit.note(head, shown) {
-            session.credit.hear(head, Conditions { now: shown, round_trip, delay, lag, share });
+            let conditions = Conditions { now: shown, round_trip, delay, lag, share, has_live };
+            session.credit.hear(head, conditions);
         }
         if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
             // The writes that this makes overdue lose only a round trip.

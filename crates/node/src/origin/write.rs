@@ -73,9 +73,10 @@ impl Origin {
         ctx.counters.writes += 1;
         // Deletes must not yield while puts wait for the space that they would free.
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
-        let open = open && !(write.patience == 0 && self.sheds_write());
+        let is_shed = open && write.patience == 0 && self.sheds_write();
+        ctx.counters.writes_shed += u64::from(is_shed);
         let work = Work::Write(Writing { write, shard: None, steward: None, in_doubt });
-        if !open {
+        if !open || is_shed {
             return self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
         }
         let id = self.jobs.next_id();
@@ -134,6 +135,7 @@ impl Origin {
                 Err(Unsent::OutOfReach) => {}
             }
         }
+        ctx.counters.writes_queued += 1;
         let waiter =
             Waiter { job: id, since: ctx.now, address, length: writing.write.length() as u32 };
         match self.lines.join(steward, lane, waiter) {

@@ -7,6 +7,7 @@ use hotshard_format::peer::SentWrite;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
 use hotshard_map::{Advice, SegmentState};
 
 use super::Steward;
@@ -15,6 +16,7 @@ use super::shard::fetch::Fetched;
 use super::shard::{STRIDE, ShardState, rebuild};
 use super::write::key_queue::Wait;
 use super::write::work::Fresh;
+use crate::channel::credit::PRESSED;
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
@@ -50,7 +52,7 @@ impl Steward {
     #[inline]
     pub fn receive_write(&mut self, ctx: &mut Context, peer: Peer, mut write: SentWrite<'_>) {
         self.live_writes += u64::from(write.patience == 0);
-        if write.patience > 0 && self.spare.rate().is_none() {
+        if write.patience > 0 && !self.spare.has_live() {
             write.patience = 0;
         }
         if self.writes.is_full() {
@@ -77,6 +79,11 @@ impl Steward {
     /// Whether that write may change its key.
     pub fn may_next_write(&self) -> bool {
         self.writes.inbox.may_next_write()
+    }
+
+    /// Takes note that an origin's live writes [wait](hotshard_format::peer::Head::PRESSED) for credit.
+    pub fn press(&mut self, now: Moment) {
+        self.log.pressed_until = now + PRESSED.1;
     }
 
     pub fn told_of_load(&mut self, ctx: &Context, keys: u64) {
@@ -357,7 +364,6 @@ impl Steward {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::time::Moment;
     use hotshard_map::{Change, Extent, Segment, Server};
 
     use super::super::shard::with_tables;

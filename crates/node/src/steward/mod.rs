@@ -321,6 +321,7 @@ impl Steward {
             queueing: ctx.pool.queueing(),
             distance: ctx.pool.waits(ctx.now).0,
         });
+        self.log.has_live = self.spare.has_live();
     }
 
     fn evict(&mut self, ctx: &mut Context) {

@@ -74,6 +74,12 @@ impl Spare {
         self.last.now < self.lookups_until
     }
 
+    /// Whether it has anything to yield to.
+    #[inline]
+    pub fn has_live(&self) -> bool {
+        self.has_lookups() || self.last.now < self.writes_until
+    }
+
     pub fn follow(&mut self, reading: Reading) {
         let (before, now) = (std::mem::replace(&mut self.last, reading), reading.now);
         let passed = (now - before.now).as_secs_f64().max(1e-6);
@@ -98,8 +104,7 @@ impl Spare {
     pub fn rate(&self) -> Option<u64> {
         // Latency rises ever faster with the strain, so the rate falls faster than in proportion.
         let rate = RATES.0 * (1.0 - self.strain).max(0.0).powi(2);
-        (self.has_lookups() || self.last.now < self.writes_until)
-            .then_some(rate.max(RATES.1) as u64)
+        self.has_live().then_some(rate.max(RATES.1) as u64)
     }
 }
 

@@ -8,7 +8,8 @@
 //! - A queue that stands over the target is cut out of a full window at once, as BBR drains its own.
 //! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
 //!
-//! A *greedy* sender gets no such room and no cut back, since it would fill them at once.
+//! A *greedy* sender gets no such room and no cut back, since it would fill them at once. A *patient* one would rather
+//! have a longer queue than an idle path, so it allows for twice the spread, and takes up its rate again as soon as there is room.
 
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,8 @@ pub const MEMORY: Duration = Duration::from_millis(500);
 const HEADROOM: u32 = 12;
 /// The target is at least so many times the mean fall of about so many round trips, but grows at most so many times.
 const SPREAD: (u32, u32, u32) = (4, 16, 5);
+/// A write makes four round trips in turn, and has a second for them.
+const LONGEST_TARGET: Duration = Duration::from_millis(250);
 /// A path has narrowed if it answers steadily for this long, and still has so many times as much under way.
 const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
@@ -62,6 +65,8 @@ pub struct Aim {
     pub share: usize,
     /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
     pub is_greedy: bool,
+    /// Nothing that stands in its queue is more urgent than its own work.
+    pub is_patient: bool,
 }
 
 /// The mean fall from one round trip to the next that began after it. A queue that builds or stands has none.
@@ -158,12 +163,15 @@ impl Control {
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        let target = (SPREAD.0 * self.spread.fall).clamp(aim.target, SPREAD.2 * aim.target);
+        let times = 1 + u32::from(aim.is_patient);
+        let allowed = times * (SPREAD.0 * self.spread.fall).min(SPREAD.2 * aim.target);
+        let target = allowed.min(LONGEST_TARGET).max(aim.target);
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
         // A full port makes a spread of its own, by the packets that it drops.
-        let most = if aim.is_greedy && self.filled >= began { aim.target } else { target };
+        let is_full = aim.is_greedy && !aim.is_patient && self.filled >= began;
+        let most = if is_full { aim.target } else { target };
         match self.excess.and_then(|it| it.uncut) {
             Some(_) => self.spread.last = Default::default(),
             None => self.spread.note(round_trip + delay, began, most, now),
@@ -179,6 +187,9 @@ impl Control {
             Some(unused) => most + part(unused, MEMORY, MEMORY + passed),
             None => most.min(self.size + growth),
         };
+        if aim.is_patient {
+            self.size = self.size.max(part(self.carried, room, MEMORY));
+        }
         match room.is_zero() {
             true => self.follow_excess(sample, Aim { target, ..aim }, passed, now),
             false => self.excess = None,
@@ -205,7 +216,7 @@ impl Control {
         excess.round_trip = excess.round_trip.min(round_trip);
         excess.with_delay = excess.with_delay.min(round_trip + delay);
         let is_first = excess.uncut.is_none();
-        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first)) {
+        if lasted < (INTERVAL.0 * target * u32::from(is_first)).clamp(INTERVAL.1, MEMORY) {
             return;
         }
         if is_first && self.filled < excess.since {
@@ -220,7 +231,9 @@ impl Control {
         let uncut =
             excess.uncut.unwrap_or(Uncut { size: self.size, round_trip: excess.round_trip });
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
-        let least = if is_first { self.size / 2 } else { 0 };
+        let half = if is_first { self.size / 2 } else { 0 };
+        // What is in flight comes in lumps, and may be far less just now.
+        let least = part(excess.completed, empty + target / 2, lasted).max(half);
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
         if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));

@@ -4,7 +4,8 @@ use super::*;
 
 const PIECE: usize = 10_000;
 const TARGET: Duration = Duration::from_millis(10);
-const AIM: Aim = Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false };
+const AIM: Aim =
+    Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false, is_patient: false };
 
 fn at(millis: u64) -> Moment {
     Moment(millis * 1_000_000)

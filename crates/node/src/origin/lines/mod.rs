@@ -21,7 +21,7 @@ use crate::context::Context;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The wait that is left to live writes in an overload. A bulk caller waits for each result, so it slows down by itself.
 const LIVE_TARGET: Duration = Duration::from_millis(100);
-/// Before that, live writes that have waited this long ask for more credit.
+/// Live writes that have waited this long ask for more credit.
 const PRESSING: Duration = Duration::from_millis(50);
 /// A steward that has answered no write for this long is stalled, and not slow.
 const STALL: Duration = Duration::from_millis(100);
@@ -93,7 +93,7 @@ impl Line {
 
     fn is_pressed(&self, now: Moment) -> bool {
         let live = &self.lanes[Lane::Live as usize];
-        !live.is_overloaded && live.waiters.front().is_some_and(|it| now - it.since > PRESSING)
+        live.waiters.front().is_some_and(|it| now - it.since > PRESSING)
     }
 
     /// Whether a lane's first write, which has waited since then, is refused for an overload.

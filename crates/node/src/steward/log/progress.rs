@@ -6,12 +6,14 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
+use hotshard_map::Space;
 
 use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
 use super::write_back::WriteBack;
 use super::{Log, long_batch};
 use crate::channel::control::{Aim, Sample};
+use crate::channel::credit::PRESSED;
 use crate::context::Context;
 use crate::steward::RECHECK;
 
@@ -60,12 +62,11 @@ impl Log {
     fn follow_round_trip(&mut self, ctx: &Context, completed: usize, began: Moment) {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
-        let target = TARGET + ctx.gathering + 2 * ctx.lag;
-        self.window.follow(
-            sample,
-            Aim { target, burst: long_batch(&ctx.map), ..Aim::default() },
-            ctx.now,
-        );
+        // While the pool is tight, all puts wait for relocations.
+        let is_pressed = ctx.now < self.pressed_until || ctx.map.globals.space == Space::Tight;
+        let target = if is_pressed { PRESSED.0 } else { TARGET } + ctx.gathering + 2 * ctx.lag;
+        let (burst, is_patient) = (long_batch(&ctx.map), is_pressed || !self.has_live);
+        self.window.follow(sample, Aim { target, burst, is_patient, ..Aim::default() }, ctx.now);
         self.in_flight -= completed;
     }
 

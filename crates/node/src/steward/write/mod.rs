@@ -192,7 +192,10 @@ fn take_steps(
             Err(Pause::Heavy(kib)) => return Some(Wait::Pass(kib)),
             Err(Pause::Reading) => return Some(Wait::Read),
             Err(Pause::Stalled) => return Some(Wait::Retry),
-            Err(Pause::Crowded) => return Some(Wait::Log),
+            Err(Pause::Crowded) => {
+                ctx.counters.log_waits += 1;
+                return Some(Wait::Log);
+            }
             Err(Pause::TurnAway(why)) => {
                 turn_away(ctx, queue, why);
                 give_up_other_work(ctx, shard, ids, queue);
