@@ -231,9 +231,7 @@ impl Control {
         let uncut =
             excess.uncut.unwrap_or(Uncut { size: self.size, round_trip: excess.round_trip });
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
-        let half = if is_first { self.size / 2 } else { 0 };
-        // What is in flight comes in lumps, and may be far less just now.
-        let least = part(excess.completed, empty + target / 2, lasted).max(half);
+        let least = if is_first { self.size / 2 } else { 0 };
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
         if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));
