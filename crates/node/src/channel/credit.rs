@@ -17,7 +17,7 @@ const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
 /// Writes are not refused to keep a queue short: it may be only a crowded host's delay. So once they are pressed, their
 /// credit and their steward's log have this target, until none has been for the second time.
-pub const PRESSED: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(1));
+pub const PRESSED: (Duration, Duration) = (Duration::from_millis(60), Duration::from_secs(1));
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.

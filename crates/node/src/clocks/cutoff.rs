@@ -16,7 +16,9 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LONG_LAG, Moment, SHORT_LAG};
 use rustc_hash::FxHashMap;
 
-/// For how long the lag stays long, once a write has needed that.
+/// The lags for writes that are old. Readers' leases are shorter by as much, so it takes the least that will do.
+const LAGS: [Duration; 3] = [Duration::from_millis(250), Duration::from_millis(375), LONG_LAG];
+/// For how long a lag is kept, once a write has needed it.
 const PATIENT_FOR: Duration = Duration::from_secs(2);
 
 /// Two moments of a write, on its steward's clock.
@@ -48,7 +50,8 @@ impl Default for Dates {
 #[derive(Default)]
 pub struct Cutoff {
     raised_to: Moment,
-    patient_until: Moment,
+    /// For each of the [`LAGS`].
+    needed_until: [Moment; LAGS.len()],
     /// Of the writes that the steward has taken up.
     pub newest_stamp: Moment,
     /// A read that had no clock has taken the writes with earlier stamps for overdue, so they get no new ones.
@@ -70,14 +73,17 @@ impl Cutoff {
     /// Keeps the lag short, which leaves readers the most of their leases if this steward dies. To pass
     /// the `oldest` stamp in the log would earn them nothing.
     pub fn advance(&mut self, now: Moment, oldest: Moment) {
-        if now >= self.patient_until {
-            self.raise(now.before(SHORT_LAG).min(oldest));
-        }
+        let needed = self.needed_until.iter().rposition(|&until| now < until);
+        self.raise(now.before(needed.map_or(SHORT_LAG, |nth| LAGS[nth])).min(oldest));
     }
 
-    /// Takes note that a write needs the long lag.
-    pub fn be_patient(&mut self, now: Moment) {
-        self.patient_until = now + PATIENT_FOR;
+    /// Takes note of a write whose stamp is so old, or may become so.
+    #[inline]
+    pub fn be_patient(&mut self, age: Duration, now: Moment) {
+        let needed = (age + SHORT_LAG / 3).min(LONG_LAG);
+        if needed > SHORT_LAG {
+            self.needed_until[LAGS.partition_point(|&lag| lag < needed)] = now + PATIENT_FOR;
+        }
     }
 
     pub fn inherit(&mut self, shard: ShardId) {
@@ -126,7 +132,7 @@ mod tests {
         assert_eq!(lag(&mut cutoff, 1000, Moment::NEVER), SHORT_LAG);
         assert_eq!(lag(&mut cutoff, 1300, at(1000)), Duration::from_millis(300));
         assert_eq!(lag(&mut cutoff, 1900, at(1000)), LONG_LAG);
-        cutoff.be_patient(at(1900));
+        cutoff.be_patient(LONG_LAG, at(1900));
         assert_eq!(lag(&mut cutoff, 3000, Moment::NEVER), LONG_LAG);
         assert_eq!(lag(&mut cutoff, 3900, Moment::NEVER), SHORT_LAG);
     }

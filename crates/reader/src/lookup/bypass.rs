@@ -49,8 +49,9 @@ impl Means {
             match host.seat_of(steward).map_or(Some(true), |_| self.parcels.is_overdue(steward)) {
                 Some(true) => {
                     lookups.take_back(part);
+                    let lease = claim.lease;
                     *claim = Claim::default();
-                    claim.is_repeated = true;
+                    (claim.lease, claim.is_repeated) = (lease, true);
                     let key = Key::new(of, place, part).with_way(self.copies.find(of));
                     Lookup::new(host, atlas, self, batch, key).and_then(|mut it| it.read_home());
                 }

@@ -29,8 +29,8 @@ pub const MEMORY: Duration = Duration::from_millis(500);
 const HEADROOM: u32 = 12;
 /// The target is at least so many times the mean fall of about so many round trips, but grows at most so many times.
 const SPREAD: (u32, u32, u32) = (4, 16, 5);
-/// A write makes four round trips in turn, and has a second for them.
-const LONGEST_TARGET: Duration = Duration::from_millis(250);
+/// A logged write stands in two queues. Beyond this, they would hold back its steward's read leases until those lapse.
+const LONGEST_TARGET: Duration = Duration::from_millis(100);
 /// A path has narrowed if it answers steadily for this long, and still has so many times as much under way.
 const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
@@ -216,7 +216,7 @@ impl Control {
         excess.round_trip = excess.round_trip.min(round_trip);
         excess.with_delay = excess.with_delay.min(round_trip + delay);
         let is_first = excess.uncut.is_none();
-        if lasted < (INTERVAL.0 * target * u32::from(is_first)).clamp(INTERVAL.1, MEMORY) {
+        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first)) {
             return;
         }
         if is_first && self.filled < excess.since {

@@ -15,15 +15,12 @@ pub const BULKY: u32 = 128 << 10;
 const SATURATED: Duration = Duration::from_millis(10);
 /// The bounds on the queue that reads may make on a link. A node's own turns take about the least, and switches hold the most.
 const TARGETS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(10));
-/// Batches that may wait this long lose more by a refusal than by the longest queue.
-const PATIENT: Duration = Duration::from_millis(200);
 
 impl<T: Token> Pool<T> {
     /// Sets the queue that windows keep to, for batches that may wait this long, of which they stand in two. A node's own
     /// `lag` delays every reply, whatever the window.
     pub fn keep_queues_to(&mut self, patience: Duration, lag: Duration) {
-        self.aim.target = (patience / 2).clamp(TARGETS.0, TARGETS.1) + 2 * lag;
-        self.aim.is_patient = patience >= PATIENT;
+        self.target = (patience / 2).clamp(TARGETS.0, TARGETS.1) + 2 * lag;
     }
 
     /// Whether the server is ready, and its window is not full.

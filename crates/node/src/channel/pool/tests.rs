@@ -29,17 +29,16 @@ impl Pool<Purpose> {
         for millis in std::iter::once(1).chain([millis; 200]) {
             server.push(&[Verb::Read { offset: 0, length: bytes }], Purpose::Nothing);
             server.depart(server.pulse.heard);
-            server.answered(aim(), server.pulse.heard + Duration::from_millis(millis));
+            server.answered(
+                Duration::from_millis(10),
+                server.pulse.heard + Duration::from_millis(millis),
+            );
         }
         pool
     }
 }
 
 /// The coordinators would take that for links that are healing, and wait before they leave anyone out.
-fn aim() -> Aim {
-    Aim { target: Duration::from_millis(10), ..Aim::default() }
-}
-
 #[test]
 fn a_new_member_does_not_regain_a_server_just_because_that_is_marked_up() {
     let (mut pool, mut map) = (Pool::<Purpose>::default(), Map::default());
@@ -67,7 +66,7 @@ fn distant_links_are_full_only_once_they_have_queues() {
                 server.push(&[Verb::Read { offset: 0, length: 100_000 }], Purpose::Nothing);
                 server.depart(at(millis));
                 if millis == least || millis > least + queue {
-                    server.answered(aim(), at(millis));
+                    server.answered(Duration::from_millis(10), at(millis));
                 }
             }
         }
@@ -88,7 +87,7 @@ fn a_silence_is_judged_by_the_links_own_round_trips() {
             server.depart(now);
             if nth < 1009 {
                 now = now + Duration::from_millis(if nth % 10 == 0 { every_tenth } else { 1 });
-                server.answered(aim(), now);
+                server.answered(Duration::from_millis(10), now);
             }
         }
         server.slow = true;

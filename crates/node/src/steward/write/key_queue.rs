@@ -238,9 +238,6 @@ impl KeyQueue {
             return;
         }
         self.writes.retain_mut(|queued| {
-            if queued.dates.stamp < aged {
-                ctx.cutoff.be_patient(ctx.shown());
-            }
             let renews = queued.date(ctx);
             if passes(queued.dates, stamp) {
                 return true;

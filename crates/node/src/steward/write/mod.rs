@@ -18,6 +18,8 @@ pub mod work;
 
 use std::time::Duration;
 
+use hotshard_format::time::Moment;
+
 use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
 use self::inbox::Inbox;
@@ -27,7 +29,7 @@ use self::step::{Pause, WriteStep};
 use self::work::{Fresh, Queued};
 use super::log::Log;
 use super::read::Reads;
-use super::shard::{ShardState, Shards};
+use super::shard::{STRIDE, ShardState, Shards};
 use super::spare::Spare;
 use super::upkeep::timers::Timers;
 use crate::channel::pool::Unreadable;
@@ -36,6 +38,9 @@ use crate::context::tokens::QueueId;
 
 /// Key queues are run this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 8;
+/// Writes that were left over get a turn for one of them in each so long a time since. They would otherwise be bound by
+/// the number of turns, which are few where frames are dear.
+const FOR_WRITE: Duration = Duration::from_micros(4);
 /// The most that queued writes may add up to. Beyond it they are refused.
 const QUEUE_BYTES: usize = 64 << 20;
 
@@ -55,6 +60,8 @@ pub struct Writes {
     pub timers: Timers,
     pub outlook: Outlook,
     behind: bool,
+    /// When the last turn left writes that could have gone on, if it did.
+    left_over: Option<Moment>,
 }
 
 impl Writes {
@@ -107,12 +114,14 @@ impl Writes {
         }
         self.queues.end_long_waits(ctx);
         self.queues.retry_stalled(ctx.now);
-        self.take_inbox(ctx, parts);
+        let waited = self.left_over.replace(ctx.now).map_or(Duration::ZERO, |at| ctx.now - at);
+        let least = waited.div_duration_f32(FOR_WRITE) as usize;
+        self.take_inbox(ctx, parts, least);
         // A hot key's writes of the whole cycle are combined.
         if self.inbox.is_mid_cycle() && !self.inbox.is_behind() && !ctx.turn.is_spent() {
             return self.behind = false;
         }
-        for _ in 0..STRIDES_AT_ONCE {
+        for _ in 0..STRIDES_AT_ONCE.max(least / STRIDE) {
             self.queues.give_passes();
             if !self.queues.has_ready() || ctx.turn.is_spent() {
                 break;
@@ -128,6 +137,7 @@ impl Writes {
             || self.inbox.is_behind()
             || self.inbox.is_mid_cycle()
             || is_put_off;
+        self.left_over.take_if(|_| !self.behind);
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only

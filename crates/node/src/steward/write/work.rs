@@ -3,7 +3,7 @@
 use hotshard_format::Fingerprint;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{LONG_LAG, Moment};
 use hotshard_format::write::Write;
 use smallvec::SmallVec;
 
@@ -41,9 +41,8 @@ pub fn date(ctx: &mut Context, asker: Asker, deadline: Moment, dates: &mut Dates
         *dates = latest;
         ctx.cutoff.newest_stamp = ctx.cutoff.newest_stamp.max(latest.stamp);
     }
-    if !renews {
-        ctx.cutoff.be_patient(ctx.shown());
-    }
+    let age = if renews { ctx.shown() - dates.stamp } else { LONG_LAG };
+    ctx.cutoff.be_patient(age, ctx.shown());
     renews
 }
 
