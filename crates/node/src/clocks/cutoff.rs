@@ -135,5 +135,7 @@ mod tests {
         cutoff.be_patient(LONG_LAG, at(1900));
         assert_eq!(lag(&mut cutoff, 3000, Moment::NEVER), LONG_LAG);
         assert_eq!(lag(&mut cutoff, 3900, Moment::NEVER), SHORT_LAG);
+        cutoff.be_patient(SHORT_LAG, at(3900));
+        assert_eq!(lag(&mut cutoff, 4500, Moment::NEVER), LAGS[0]);
     }
 }

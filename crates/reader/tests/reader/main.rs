@@ -4,7 +4,7 @@ mod pool;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::fields::{Field, FieldsBuf};
-use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
 use hotshard_format::location::Location;
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::slot::Slot;
@@ -13,7 +13,7 @@ use hotshard_map::Passed;
 use hotshard_reader::{Lookups, Route};
 use hotshard_wire::region;
 
-use crate::pool::{Pool, START};
+use crate::pool::{Pool, START, STEWARD};
 
 /// A floor word on each of three servers.
 const CIRCLE_VERBS: usize = 3;
@@ -293,6 +293,24 @@ fn nothing_counts_if_the_lease_ends_or_a_freeze_shows_before_the_circle_is_back(
     for change in changes {
         assert_eq!(shown(pool(START).look_up(&["a", "c"], change)), (vec!["open"; 2], 2));
     }
+}
+
+#[test]
+fn a_lease_that_ends_takes_back_only_its_own_stewards_keys() {
+    let (other, mut pool) = (Incarnation(2), pool(START));
+    let shard = |key: &str| Fingerprint::of(key.as_bytes(), pool.map.settings.seed, 2).shard();
+    let [own, far] = [0, 1].map(|id| {
+        (0..).map(|nth| format!("k{nth}")).find(|key| shard(key).index() == id).unwrap()
+    });
+    let mut row = pool.map.shards[0].clone();
+    row.placement.steward = other;
+    pool.map.shards.push(row);
+    pool.map.settings.shards = 2;
+    let is_open = [other, STEWARD].map(|steward| {
+        pool.lapsing = Some(steward);
+        pool.look_up(&[&own, &far], |_, _| {}).0.is_open(0)
+    });
+    assert_eq!(is_open, [false, true]);
 }
 
 #[test]

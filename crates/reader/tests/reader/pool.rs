@@ -35,6 +35,8 @@ pub struct Pool {
     pub now: Moment,
     pub wall: UnixMillis,
     pub is_leased: bool,
+    /// Its lease is the oldest, and ends before the circle is back.
+    pub lapsing: Option<Incarnation>,
     /// It answers nothing, and the host knows.
     pub stuck: Option<ServerId>,
     pub is_budget_spent: bool,
@@ -122,6 +124,7 @@ impl Pool {
             now,
             wall,
             is_leased,
+            lapsing: None,
             stuck,
             is_budget_spent: false,
             silent,
@@ -254,12 +257,12 @@ impl Host for Pool {
         self.missed
     }
 
-    fn lease(&self, _: Incarnation) -> Option<Lease> {
-        self.is_leased.then(Lease::default)
+    fn lease(&self, steward: Incarnation) -> Option<Lease> {
+        self.is_leased.then(|| Lease { asked: Moment(u64::from(self.lapsing != Some(steward))) })
     }
 
-    fn upholds(&self, _: Lease, _: ServerId) -> bool {
-        self.is_leased
+    fn upholds(&self, lease: Lease, _: ServerId) -> bool {
+        self.is_leased && lease != Lease::default()
     }
 
     fn window(&self) -> usize {

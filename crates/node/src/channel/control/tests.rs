@@ -34,6 +34,7 @@ struct Path {
     queue: VecDeque<(usize, u64)>,
     flying: VecDeque<(usize, u64, u64)>,
     now: u64,
+    aim: Aim,
 }
 
 impl Path {
@@ -44,13 +45,14 @@ impl Path {
             queue,
             flying,
             now,
+            aim: AIM,
         }
     }
 
     /// Carries so many pieces a millisecond for `millis`. A piece takes `distance` milliseconds beside its wait.
     /// Returns the share of the link that was used, and the mean queue in milliseconds, over the second half.
     fn fill(&mut self, millis: u64, rate: usize, distance: impl Fn(u64) -> u64) -> (f64, f64) {
-        let (Self { senders, queue, flying, now }, mut sums) = (self, (0, 0));
+        let (Self { senders, queue, flying, now, aim }, mut sums) = (self, (0, 0));
         for nth in 0..millis {
             *now += 1;
             while let Some((who, began, _)) = flying.pop_front_if(|it| it.2 <= *now) {
@@ -58,7 +60,7 @@ impl Path {
                 let (in_flight, round_trip) = (sender.in_flight * PIECE, at(*now) - began);
                 let sample =
                     Sample { in_flight, completed: PIECE, began, round_trip, ..Sample::default() };
-                sender.control.follow(sample, AIM, at(*now));
+                sender.control.follow(sample, *aim, at(*now));
                 sender.in_flight -= 1;
             }
             for (who, it) in senders.iter_mut().enumerate() {
@@ -145,6 +147,17 @@ fn a_crowded_host_leaves_the_path_mostly_full() {
     for mut path in [1, 8].map(Path::new) {
         let (used, queue) = path.fill(60_000, 100, crowded);
         assert!(used > 0.7 && queue < 30.0, "{used} and {queue} ms");
+    }
+}
+
+#[test]
+fn a_patient_sender_fills_a_crowded_path_and_keeps_a_quiet_ones_queue_short() {
+    for senders in [1, 8] {
+        let path = || Path { aim: Aim { is_patient: true, ..AIM }, ..Path::new(senders) };
+        let (used, queue) = path().fill(60_000, 100, crowded);
+        assert!(used > 0.9 && queue < 100.0, "{used} and {queue} ms");
+        let (used, queue) = path().fill(20_000, 100, |now| 2 + drawn(now / 10, 4));
+        assert!(used > 0.95 && queue < 30.0, "{used} and {queue} ms");
     }
 }
 
