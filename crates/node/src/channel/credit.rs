@@ -15,9 +15,10 @@ use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
-/// Writes are not refused to keep a queue short: it may be only a crowded host's delay. So once they are pressed, their
-/// credit and their steward's log have this target, until none has been for the second time.
-pub const PRESSED: (Duration, Duration) = (Duration::from_millis(60), Duration::from_secs(1));
+/// Writes are not refused to keep a queue short: it may be only a crowded host's delay. So pressed ones have this target.
+const PRESSED_TARGET: Duration = Duration::from_millis(60);
+/// It holds until none has been pressed for this long, and their credit and their steward's log are patient meanwhile.
+pub const PRESSED_FOR: Duration = Duration::from_secs(1);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
@@ -161,11 +162,11 @@ impl Credit {
             delay,
         };
         if head.has(Head::PRESSED) {
-            grant.pressed_until = now + PRESSED.1;
+            grant.pressed_until = now + PRESSED_FOR;
         }
         let (is_bulk, is_pressed) = (head.has(Head::BULK), now < grant.pressed_until);
         let target = match (is_bulk, is_pressed) {
-            (_, true) => PRESSED.0,
+            (_, true) => PRESSED_TARGET,
             (true, _) => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;

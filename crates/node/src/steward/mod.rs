@@ -321,7 +321,9 @@ impl Steward {
             queueing: ctx.pool.queueing(),
             distance: ctx.pool.waits(ctx.now).0,
         });
-        self.log.has_live = self.spare.has_live();
+        if !self.spare.has_live() {
+            self.log.patient_until = self.log.patient_until.max(ctx.now + 10 * EVICT);
+        }
     }
 
     fn evict(&mut self, ctx: &mut Context) {

@@ -299,9 +299,8 @@ fn nothing_counts_if_the_lease_ends_or_a_freeze_shows_before_the_circle_is_back(
 fn a_lease_that_ends_takes_back_only_its_own_stewards_keys() {
     let (other, mut pool) = (Incarnation(2), pool(START));
     let shard = |key: &str| Fingerprint::of(key.as_bytes(), pool.map.settings.seed, 2).shard();
-    let [own, far] = [0, 1].map(|id| {
-        (0..).map(|nth| format!("k{nth}")).find(|key| shard(key).index() == id).unwrap()
-    });
+    let [own, far] = [0, 1]
+        .map(|id| (0..).map(|nth| format!("k{nth}")).find(|key| shard(key).index() == id).unwrap());
     let mut row = pool.map.shards[0].clone();
     row.placement.steward = other;
     pool.map.shards.push(row);

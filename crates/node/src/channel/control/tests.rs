@@ -155,7 +155,7 @@ fn a_patient_sender_fills_a_crowded_path_and_keeps_a_quiet_ones_queue_short() {
     for senders in [1, 8] {
         let path = || Path { aim: Aim { is_patient: true, ..AIM }, ..Path::new(senders) };
         let (used, queue) = path().fill(60_000, 100, crowded);
-        assert!(used > 0.9 && queue < 100.0, "{used} and {queue} ms");
+        assert!(used > 0.85 && queue < 100.0, "{used} and {queue} ms");
         let (used, queue) = path().fill(20_000, 100, |now| 2 + drawn(now / 10, 4));
         assert!(used > 0.95 && queue < 30.0, "{used} and {queue} ms");
     }

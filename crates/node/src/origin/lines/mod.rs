@@ -23,8 +23,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const LIVE_TARGET: Duration = Duration::from_millis(100);
 /// Live writes that have waited this long ask for more credit.
 const PRESSING: Duration = Duration::from_millis(50);
-/// A steward that has answered no write for this long is stalled, and not slow.
-const STALL: Duration = Duration::from_millis(100);
+/// A steward that has answered no write for this long is stalled, and not slow. A crowded one answers in lumps that are 100 ms apart.
+const STALL: Duration = Duration::from_millis(200);
 /// The memory that waiting writes may take, and what each takes beside its length. A caller makes large ones faster than
 /// any network takes them, and has paid for their memory already.
 const MOST_BYTES: usize = 128 << 20;

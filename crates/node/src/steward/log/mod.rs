@@ -117,9 +117,8 @@ pub struct Log {
     /// The bytes of the batches that are closed and not committed, and how many the pool's links hold.
     in_flight: usize,
     window: Control,
-    /// Until when live writes are about to be refused, and whether there are live requests at all.
-    pub pressed_until: Moment,
-    pub has_live: bool,
+    /// Live writes are about to be refused, or there are no live requests at all.
+    pub patient_until: Moment,
     /// How many more bytes may be logged. An append is never abandoned, so a batch that the segments
     /// have no room for holds up all later ones, the cleaner's too.
     credit: usize,

@@ -13,7 +13,6 @@ use super::inventory::Inventory;
 use super::write_back::WriteBack;
 use super::{Log, long_batch};
 use crate::channel::control::{Aim, Sample};
-use crate::channel::credit::PRESSED;
 use crate::context::Context;
 use crate::steward::RECHECK;
 
@@ -62,10 +61,9 @@ impl Log {
     fn follow_round_trip(&mut self, ctx: &Context, completed: usize, began: Moment) {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
+        let (target, burst) = (TARGET + ctx.gathering + 2 * ctx.lag, long_batch(&ctx.map));
         // While the pool is tight, all puts wait for relocations.
-        let is_pressed = ctx.now < self.pressed_until || ctx.map.globals.space == Space::Tight;
-        let target = if is_pressed { PRESSED.0 } else { TARGET } + ctx.gathering + 2 * ctx.lag;
-        let (burst, is_patient) = (long_batch(&ctx.map), is_pressed || !self.has_live);
+        let is_patient = ctx.now < self.patient_until || ctx.map.globals.space == Space::Tight;
         self.window.follow(sample, Aim { target, burst, is_patient, ..Aim::default() }, ctx.now);
         self.in_flight -= completed;
     }
