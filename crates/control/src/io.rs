@@ -8,7 +8,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
 
-use crate::Command;
+use crate::Decision;
 use crate::standing::Standing;
 
 /// The driver's name for a link from a node. It is never used for a second link.
@@ -32,7 +32,7 @@ pub enum Output {
     /// In order. If the link's queue is too long, close the link.
     Send(LinkId, ToNode),
     /// Append this to the replicated log.
-    Propose(Command),
+    Propose(Decision),
     /// Send this to every other coordinator.
     Gossip(Gossip),
     Probe(Probe),
@@ -158,6 +158,9 @@ pub enum Request {
     BeginDrain(ServerId),
     /// The second half. It never begins the drain again, and is refused once that has been called off.
     FinishDrain(ServerId),
+    /// Gives the [import](hotshard_map::Import) to this run, or ends it, unless it has changed `after` that version.
+    /// Done when every member has seen whichever change came next.
+    Import { run: Option<u64>, after: hotshard_format::ids::MapVersion },
     /// Done when the cluster has this version. The driver first makes sure that every process knows it.
     Finalize(hotshard_map::ClusterVersion),
 }

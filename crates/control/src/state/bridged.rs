@@ -54,6 +54,7 @@ fn modernise(state: &mut Value) {
         remove(state, path);
     }
     insert(state, "victims", &State::default().victims);
+    insert(state, "map.globals.import", &hotshard_map::Import::default());
     insert(state, "map.globals.cleaning", &Cleaning::default());
     insert(state, "tally.batches", &0);
     insert(state, "tally.surveys", &0);
@@ -94,7 +95,7 @@ fn edit(value: &mut Value, path: &str, change: &mut impl FnMut(&mut Fields, &str
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Command;
+    use crate::command::Command;
 
     /// The bridge wrote these in the simulator. They are never written again.
     fn snapshots() -> Vec<Vec<u8>> {

@@ -1,9 +1,11 @@
 //! The cluster under test, and what can be done to it.
 
 mod cores;
+pub mod credentials;
 mod filters;
 mod monitor;
 mod power;
+mod releases;
 mod slow_disks;
 mod targets;
 
@@ -22,6 +24,8 @@ use hotshard_network::{Link, Network, Paths, Pauses, Wiring};
 use self::cores::Rival;
 pub use self::monitor::{Footprints, Monitor, ledger_lag_ms};
 use self::power::Power;
+pub use self::releases::Release;
+use self::releases::Releases;
 use self::slow_disks::SlowDisks;
 use crate::scenario::{Noise, Scenario};
 
@@ -50,6 +54,7 @@ pub struct Stage {
     network: Option<Network>,
     disks: Option<SlowDisks>,
     power: Option<Power>,
+    releases: Option<Releases>,
     deaf: BTreeSet<usize>,
     slowed: BTreeSet<Id>,
     throttled: BTreeSet<usize>,
@@ -68,6 +73,8 @@ impl Stage {
     /// With namespaces, this moves the calling thread to the private network for good.
     pub fn start(program: &Path, dir: &Path, scenario: &Scenario) -> Result<Self> {
         let shape = &scenario.cluster;
+        let releases = shape.upgrades.then(|| Releases::new(program, dir)).transpose()?;
+        let program = releases.as_ref().map_or(program, |it| &it.link);
         let mut spec = Spec {
             nodes: shape.nodes,
             memory_servers: shape.memory_servers,
@@ -77,6 +84,7 @@ impl Stage {
             shards: shape.shards,
             expected_keys: shape.expected_keys,
             ledger: Vec::from_iter(shape.ledger.then(|| crate::billing::PREFIX.to_owned())),
+            secured: shape.secured,
             flags: shape.flags.clone(),
             ..Spec::new(program, dir)
         };
@@ -85,6 +93,11 @@ impl Stage {
             for (node, route) in (0..spec.nodes).zip(["auto", "owner", "table"].iter().cycle()) {
                 spec.setup(Role::Node, node).flags.push(format!("--route={route}"));
             }
+        }
+        if shape.secured {
+            credentials::write_users(dir, &[credentials::FIRST_PASSWORD])?;
+            let users = credentials::users_file(dir);
+            spec.add_flags(Role::Node, [format!("--acl-file={}", users.display())]);
         }
         if shape.detached_readers {
             spec.add_flags(Role::Node, ["--least-changes=0"]);
@@ -124,6 +137,7 @@ impl Stage {
             network,
             disks,
             power,
+            releases,
             deaf,
             slowed,
             throttled: BTreeSet::new(),
@@ -278,6 +292,7 @@ impl Stage {
             if role == Role::MemoryServer && harm != Harm::Paused {
                 self.restarted.push(self.cluster.process(role, index).address);
             }
+            self.releases.iter().try_for_each(|it| it.prepare((role, index)))?;
             match harm {
                 Harm::Paused => self.resume((role, index))?,
                 _ => self.cluster.restart(role, index)?,
