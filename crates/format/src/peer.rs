@@ -51,7 +51,9 @@ impl Head {
     pub const BARE: u8 = 1;
     /// The sender's callers are looking keys up, so bulk work must leave the pool and the processors time.
     pub const LOOKS_UP: u8 = 8;
-    /// Live writes have waited long for credit, and will be refused unless they get more.
+    /// Live writes have waited long for credit.
+    pub const WAITING: u8 = 32;
+    /// None of them has been refused yet, but they will be unless they get more.
     pub const PRESSED: u8 = 64;
     /// Bulk writes are under way, and no others wait for credit.
     pub const BULK: u8 = 128;

@@ -15,10 +15,10 @@ use crate::channel::control::{Aim, Control, MEMORY, Sample, part};
 /// ones. Both are within what a switch buffers, and over the rests that a paced node takes from its sockets.
 const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
-/// Writes are not refused to keep a queue short: it may be only a crowded host's delay. So pressed ones have this target.
-const PRESSED_TARGET: Duration = Duration::from_millis(60);
-/// It holds until none has been pressed for this long, and their credit and their steward's log are patient meanwhile.
-pub const PRESSED_FOR: Duration = Duration::from_secs(1);
+/// Before writes are refused, a longer queue is tried: it may be only a crowded host's delay, and the demand a new one.
+const PRESSED_TARGET: Duration = Duration::from_millis(80);
+/// For this long after live writes [have waited](Head::WAITING), their credit and their steward's log are patient.
+pub const PATIENT_FOR: Duration = Duration::from_secs(1);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
@@ -50,8 +50,8 @@ pub struct Account {
     /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
     pub is_urgent: bool,
-    /// See [`Head::PRESSED`].
-    pub is_pressed: bool,
+    /// [`Head::WAITING`] and [`Head::PRESSED`], if they are to be shown.
+    pub pressure: u8,
 }
 
 impl Account {
@@ -92,7 +92,7 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
-    pressed_until: Moment,
+    patient_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
 }
@@ -138,7 +138,7 @@ impl Credit {
         head.answered = account.answered.into();
         let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
         head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
-        head.flags |= if account.is_pressed { Head::PRESSED } else { 0 };
+        head.flags |= account.pressure;
         head
     }
 
@@ -161,10 +161,10 @@ impl Credit {
             round_trip,
             delay,
         };
-        if head.has(Head::PRESSED) {
-            grant.pressed_until = now + PRESSED_FOR;
+        if head.has(Head::WAITING) {
+            grant.patient_until = now + PATIENT_FOR;
         }
-        let (is_bulk, is_pressed) = (head.has(Head::BULK), now < grant.pressed_until);
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
             (_, true) => PRESSED_TARGET,
             (true, _) => BULK_TARGET,
@@ -172,8 +172,9 @@ impl Credit {
         } + 2 * lag;
         let even = part(share, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
-        let more = if head.has(Head::PRESSED) { sample.in_flight } else { 0 };
-        let (is_greedy, is_patient) = (is_bulk || is_pressed, is_pressed || !has_live);
+        let more = if is_pressed { sample.in_flight } else { 0 };
+        let is_greedy = is_bulk || is_pressed;
+        let is_patient = now < grant.patient_until || !has_live;
         let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);

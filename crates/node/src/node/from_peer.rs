@@ -63,8 +63,8 @@ impl Node {
         let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
         let steward = &mut self.life.steward;
-        if head.has(Head::PRESSED) {
-            steward.press(ctx.now);
+        if head.has(Head::WAITING) {
+            steward.hear_of_waits(ctx.now);
         }
         let (delay, lag, share) = (steward.write_delay(ctx), ctx.lag, ctx.peers.share);
         let has_live = steward.spare.has_live();

@@ -16,7 +16,7 @@ use super::shard::fetch::Fetched;
 use super::shard::{STRIDE, ShardState, rebuild};
 use super::write::key_queue::Wait;
 use super::write::work::Fresh;
-use crate::channel::credit::PRESSED_FOR;
+use crate::channel::credit::PATIENT_FOR;
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
@@ -81,9 +81,9 @@ impl Steward {
         self.writes.inbox.may_next_write()
     }
 
-    /// Takes note that an origin's live writes [wait](hotshard_format::peer::Head::PRESSED) for credit.
-    pub fn press(&mut self, now: Moment) {
-        self.log.patient_until = now + PRESSED_FOR;
+    /// Takes note that an origin's live writes [wait](hotshard_format::peer::Head::WAITING) for credit.
+    pub fn hear_of_waits(&mut self, now: Moment) {
+        self.log.patient_until = now + PATIENT_FOR;
     }
 
     pub fn told_of_load(&mut self, ctx: &Context, keys: u64) {

@@ -18,8 +18,9 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// A queue *stands* once every sample has shown it for so many times the target, and at least this long, as in CoDel.
-const INTERVAL: (u32, Duration) = (5, Duration::from_millis(50));
+/// A queue *stands* once every sample has shown it for so many times the target, within these bounds, as in CoDel.
+const INTERVAL: (u32, Duration, Duration) =
+    (5, Duration::from_millis(50), Duration::from_millis(250));
 /// With no queue, even a window that carries nothing grows by so many bytes in this time.
 const PROBE: (usize, Duration) = (1 << 10, Duration::from_millis(10));
 /// A rate is that of about this long. What is not used of a window halves in it, so a caller that works in bursts need
@@ -29,8 +30,8 @@ pub const MEMORY: Duration = Duration::from_millis(500);
 const HEADROOM: u32 = 12;
 /// The target is at least so many times the mean fall of about so many round trips, but grows at most so many times.
 const SPREAD: (u32, u32, u32) = (4, 16, 5);
-/// A logged write stands in two queues. Beyond this, they would hold back its steward's read leases until those lapse.
-const LONGEST_TARGET: Duration = Duration::from_millis(100);
+/// Patience goes no further. A logged write stands in two queues, and longer ones would let its steward's read leases lapse.
+const MOST_PATIENT: Duration = Duration::from_millis(100);
 /// A path has narrowed if it answers steadily for this long, and still has so many times as much under way.
 const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
@@ -163,9 +164,9 @@ impl Control {
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        let times = 1 + u32::from(aim.is_patient);
-        let allowed = times * (SPREAD.0 * self.spread.fall).min(SPREAD.2 * aim.target);
-        let target = allowed.min(LONGEST_TARGET).max(aim.target);
+        let allowed = (SPREAD.0 * self.spread.fall).min(SPREAD.2 * aim.target);
+        let doubled = (2 * allowed).min(MOST_PATIENT) * u32::from(aim.is_patient);
+        let target = aim.target.max(allowed).max(doubled);
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
@@ -216,7 +217,7 @@ impl Control {
         excess.round_trip = excess.round_trip.min(round_trip);
         excess.with_delay = excess.with_delay.min(round_trip + delay);
         let is_first = excess.uncut.is_none();
-        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first)) {
+        if lasted < (INTERVAL.0 * target * u32::from(is_first)).clamp(INTERVAL.1, INTERVAL.2) {
             return;
         }
         if is_first && self.filled < excess.since {

@@ -269,7 +269,7 @@ impl Session {
             let early = Head::mut_from_bytes(&mut kept.bytes[frame::PREFIX..BODY_AT]);
             let early = early.expect("a frame begins with its head");
             let Head { number, confirmed, flags, .. } = *early;
-            let flags = flags | head.flags & (Head::BULK | Head::PRESSED);
+            let flags = flags | head.flags & (Head::BULK | Head::WAITING | Head::PRESSED);
             *early = Head { number, confirmed, flags, ..head };
         }
         self.stream(bare, &mut send);

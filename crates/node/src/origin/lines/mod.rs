@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
+use hotshard_format::peer::Head;
 use hotshard_format::time::Moment;
 use hotshard_map::Space;
 use rustc_hash::FxHashMap;
@@ -23,8 +24,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const LIVE_TARGET: Duration = Duration::from_millis(100);
 /// Live writes that have waited this long ask for more credit.
 const PRESSING: Duration = Duration::from_millis(50);
-/// A steward that has answered no write for this long is stalled, and not slow. A crowded one answers in lumps that are 100 ms apart.
-const STALL: Duration = Duration::from_millis(200);
+/// A steward that has answered no write for this long is stalled, and not slow.
+const STALL: Duration = Duration::from_millis(100);
 /// The memory that waiting writes may take, and what each takes beside its length. A caller makes large ones faster than
 /// any network takes them, and has paid for their memory already.
 const MOST_BYTES: usize = 128 << 20;
@@ -91,9 +92,13 @@ impl Line {
         now - self.stalled_at < STALL
     }
 
-    fn is_pressed(&self, now: Moment) -> bool {
+    fn pressure(&self, now: Moment) -> u8 {
         let live = &self.lanes[Lane::Live as usize];
-        live.waiters.front().is_some_and(|it| now - it.since > PRESSING)
+        match live.waiters.front().is_some_and(|it| now - it.since > PRESSING) {
+            false => 0,
+            true if live.is_overloaded => Head::WAITING,
+            true => Head::WAITING | Head::PRESSED,
+        }
     }
 
     /// Whether a lane's first write, which has waited since then, is refused for an overload.
@@ -200,7 +205,7 @@ impl Origin {
                 let account = &mut session.credit.account;
                 account.is_awaited = line.bytes > 0;
                 account.is_urgent = !matches!(firsts, [None, None, _]);
-                account.is_pressed = line.is_pressed(ctx.now);
+                account.pressure = line.pressure(ctx.now);
             }
             line.bytes > 0
         });

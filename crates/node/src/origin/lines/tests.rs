@@ -140,7 +140,7 @@ fn an_overload_keeps_the_line_short_and_the_steward_busy() {
     assert_eq!(rig.answered.len(), 10_000);
     assert!(rig.answered.iter().all(|it| *it <= LIVE_TARGET + 2 * MILLI));
     let account = &rig.ctx.peers.session(STEWARD).unwrap().credit.account;
-    assert!(account.is_pressed, "a line that refuses writes goes on asking for credit");
+    assert_eq!(account.pressure, Head::WAITING, "a line that refuses writes still says so");
     rig.run(300, 5, 10);
     rig.refused.clear();
     rig.run(1, 3000, 10);
