@@ -164,9 +164,8 @@ fn the_first_seeds_pass_with_a_slow_part_too() {
     assert!(count(&tally, "late nodes emptied") > 0);
 }
 
-/// A known issue, in a rare seed. One of two servers is 100 ms late, and requests come in floods.
+/// One of two servers is 100 ms late, and requests come in floods.
 #[test]
-#[should_panic(expected = "ended in TryAgain")]
 fn a_late_server_that_is_needed_causes_no_refusal() {
     assert_passes(96, |seed| Plan {
         seed,
