@@ -167,7 +167,7 @@ impl Credit {
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
             (_, true) => PRESSED_TARGET,
-            (true, _) => BULK_TARGET,
+            (true, _) if has_live => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
         let even = part(share, target, MEMORY);

@@ -9,7 +9,7 @@
 //! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
 //!
 //! A *greedy* sender gets no such room and no cut back, since it would fill them at once. A *patient* one would rather
-//! have a longer queue than an idle path, so it allows for twice the spread, and takes up its rate again as soon as there is room.
+//! have a longer queue than an idle path, so it allows for twice the spread that the path had while the window was not full.
 
 #[cfg(test)]
 mod tests;
@@ -130,14 +130,17 @@ pub struct Control {
     shortest: Duration,
     base: Duration,
     spread: Spread,
+    /// The same while the window has long had room, so that none of it is of this sender's making.
+    idle_spread: Spread,
     excess: Option<Excess>,
 }
 
 impl Default for Control {
     fn default() -> Self {
-        let (size, used, sampled, carried, filled, spread, excess) = Default::default();
+        let (size, used, sampled, carried, filled, spread, idle_spread, excess) =
+            Default::default();
         let (shortest, base) = (Duration::MAX, Duration::MAX);
-        Self { size, used, sampled, carried, filled, shortest, base, spread, excess }
+        Self { size, used, sampled, carried, filled, shortest, base, spread, idle_spread, excess }
     }
 }
 
@@ -164,18 +167,20 @@ impl Control {
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        let allowed = (SPREAD.0 * self.spread.fall).min(SPREAD.2 * aim.target);
-        let doubled = (2 * allowed).min(MOST_PATIENT) * u32::from(aim.is_patient);
-        let target = aim.target.max(allowed).max(doubled);
+        let allowed = |spread: Spread| (SPREAD.0 * spread.fall).min(SPREAD.2 * aim.target);
+        let doubled = (2 * allowed(self.idle_spread)).min(MOST_PATIENT) * u32::from(aim.is_patient);
+        let target = aim.target.max(allowed(self.spread)).max(doubled);
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
         // A full port makes a spread of its own, by the packets that it drops.
-        let is_full = aim.is_greedy && !aim.is_patient && self.filled >= began;
-        let most = if is_full { aim.target } else { target };
+        let most = if aim.is_greedy && self.filled >= began { aim.target } else { target };
         match self.excess.and_then(|it| it.uncut) {
             Some(_) => self.spread.last = Default::default(),
             None => self.spread.note(round_trip + delay, began, most, now),
+        }
+        if self.filled + MEMORY < began {
+            self.idle_spread.note(round_trip, began, target, now);
         }
         let room = target.saturating_sub(round_trip - self.base + delay);
         let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
@@ -188,9 +193,6 @@ impl Control {
             Some(unused) => most + part(unused, MEMORY, MEMORY + passed),
             None => most.min(self.size + growth),
         };
-        if aim.is_patient {
-            self.size = self.size.max(part(self.carried, room, MEMORY));
-        }
         match room.is_zero() {
             true => self.follow_excess(sample, Aim { target, ..aim }, passed, now),
             false => self.excess = None,

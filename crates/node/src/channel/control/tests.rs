@@ -153,10 +153,16 @@ fn a_crowded_host_leaves_the_path_mostly_full() {
 #[test]
 fn a_patient_sender_fills_a_crowded_path_and_keeps_a_quiet_ones_queue_short() {
     for senders in [1, 8] {
-        let path = || Path { aim: Aim { is_patient: true, ..AIM }, ..Path::new(senders) };
-        let (used, queue) = path().fill(60_000, 100, crowded);
+        let fill = |distance: fn(u64) -> u64| {
+            let mut path = Path { aim: Aim { is_patient: true, ..AIM }, ..Path::new(senders) };
+            path.senders.iter_mut().for_each(|it| it.offered = Some(1));
+            path.fill(10_000, 100, distance);
+            path.senders.iter_mut().for_each(|it| it.offered = None);
+            path.fill(60_000, 100, distance)
+        };
+        let (used, queue) = fill(crowded);
         assert!(used > 0.85 && queue < 100.0, "{used} and {queue} ms");
-        let (used, queue) = path().fill(20_000, 100, |now| 2 + drawn(now / 10, 4));
+        let (used, queue) = fill(|now| 2 + drawn(now / 10, 4));
         assert!(used > 0.95 && queue < 30.0, "{used} and {queue} ms");
     }
 }
