@@ -161,7 +161,7 @@ fn a_patient_sender_fills_a_crowded_path_and_keeps_a_quiet_ones_queue_short() {
             path.fill(60_000, 100, distance)
         };
         let (used, queue) = fill(crowded);
-        assert!(used > 0.85 && queue < 100.0, "{used} and {queue} ms");
+        assert!(used > 0.8 && queue < 50.0, "{used} and {queue} ms");
         let (used, queue) = fill(|now| 2 + drawn(now / 10, 4));
         assert!(used > 0.95 && queue < 30.0, "{used} and {queue} ms");
     }
