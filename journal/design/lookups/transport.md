@@ -100,7 +100,7 @@ A memory server of 0.5.0 keeps Reno for its replies, so it is as slow as before 
 
 ## Where encryption goes
 
-`Connection` in crates/link has the only `send` of a link, and its `Inbox` the only `recv`. Coordinators have their own, in `coordinator/src/connection.rs` and `desk/node_link.rs`.
+[Encrypted links](../operations/encrypted-links.md) says what was built. This was the estimate before that.
 
 rustls with AES-128-GCM from aws-lc, with no sockets, on a Xeon with VAES. Each is the median of 20,000, from the quieter of two runs.
 

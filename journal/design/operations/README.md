@@ -13,3 +13,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [frozen-snapshots](frozen-snapshots.md) | 2027-01-08 | How the coordinators' state gains fields and rules, and how upgrades are tested. |
 | [default-addresses](default-addresses.md) | 2027-01-08 | Which address a process gives out, and what the units and alerts got wrong. |
 | [bridge](bridge.md) | 2027-01-10 | How a bridge release took old formats out of the running system. |
+| [encrypted-links](encrypted-links.md) | 2027-01-10 | How links are encrypted, what that costs, and how secrets change in a running cluster. |

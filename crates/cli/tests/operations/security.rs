@@ -15,7 +15,7 @@ use rcgen::{CertificateParams, KeyPair, date_time_ymd};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use socket2::{Domain, Socket, Type};
 
-use crate::support::{Local, PATIENCE, eventually, fails, hotshard, succeeds};
+use crate::support::{Local, PATIENCE, PROGRAM, Running, eventually, fails, hotshard, succeeds};
 
 const NEW: &str = "the secret that takes over";
 
@@ -43,11 +43,37 @@ fn reload_all(local: &mut Local) {
     }
 }
 
-/// Every packet of a cluster in a network of its own, in which keys are written, read, moved, followed and dumped.
-fn capture(server_flags: &[&str]) -> Vec<u8> {
+fn enter_private_network() {
     // SAFETY: it concerns only this thread, and those that it starts.
     assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0, "it needs root");
     succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_silent_name_server_does_not_keep_a_node_from_the_coordinators_that_it_can_reach() {
+    let test = || {
+        enter_private_network();
+        let _silent = std::net::UdpSocket::bind("127.0.0.1:53").unwrap();
+        let local = Local::with(|spec| spec.secured = true);
+        // Each lookup takes longer than the test waits.
+        let settings = "nameserver 127.0.0.1\noptions timeout:30 attempts:5";
+        fs::write(local.path("resolv.conf"), settings).unwrap();
+        let known = local.cluster.manifest().coordinators()[..2].join(",");
+        let line = format!(
+            "mount --bind resolv.conf /etc/resolv.conf && exec {PROGRAM} node --no-redis \
+             --secret-file cluster.secret --coordinators third.example:7100,{known}"
+        );
+        let mut node = Command::new("unshare");
+        let _node = Running::start(node.args(["-m", "sh", "-c", &line]).current_dir(&local.dir));
+        eventually("the node has joined", || local.json("status")["nodes"] == 4);
+    };
+    thread::spawn(test).join().unwrap();
+}
+
+/// Every packet of a cluster in a network of its own, in which keys are written, read, moved, followed and dumped.
+fn capture(server_flags: &[&str]) -> Vec<u8> {
+    enter_private_network();
     let ipv4 = i32::from((libc::ETH_P_IP as u16).to_be());
     let mut tap = Socket::new(Domain::PACKET, Type::DGRAM, Some(ipv4.into())).unwrap();
     rustix::net::sockopt::set_socket_recv_buffer_size_force(&tap, 1 << 29).unwrap();
