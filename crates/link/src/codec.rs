@@ -159,6 +159,17 @@ impl Codec {
         Ok(scratch)
     }
 
+    /// Encrypts one record's worth where it lies, and returns its header and its tag, if nothing else has to be sent.
+    #[inline]
+    pub(crate) fn seal_in_place(
+        &mut self,
+        frames: &mut [u8],
+    ) -> Option<([u8; 4], rustls::quic::Tag)> {
+        let (trust, sealer) = self.trust.as_ref().zip(self.sealer.as_mut())?;
+        let fits = trust.is_settled() && (1..=MAX_CONTENT).contains(&frames.len());
+        fits.then(|| sealer.seal_in_place(Kind::Frames, frames))
+    }
+
     /// The dialer's proof of a further secret. It is good on this link only.
     pub fn prove(&self, secret: &Secret) -> Vec<u8> {
         secret.signer().prove(Side::Dialer, &self.transcript).into()

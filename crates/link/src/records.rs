@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use rustls::quic::{PacketKey, PacketKeySet, Secrets};
+use rustls::quic::{PacketKey, PacketKeySet, Secrets, Tag};
 
 use crate::LinkError;
 
@@ -65,14 +65,20 @@ impl Sealer {
     pub fn seal(&mut self, kind: Kind, bytes: &[u8], out: &mut Vec<u8>) {
         out.reserve(bytes.len() + bytes.len().div_ceil(MAX_CONTENT) * (HEADER + TAG));
         for content in bytes.chunks(MAX_CONTENT) {
-            let header = (content.len() as u32 | (kind as u32) << 24).to_le_bytes();
-            out.extend_from_slice(&header);
             let start = out.len();
+            out.extend_from_slice(&[0; HEADER]);
             out.extend_from_slice(content);
-            let (key, number) = self.0.next(|keys| keys.local);
-            let tag = key.encrypt_in_place(number, &header, &mut out[start..]);
-            out.extend_from_slice(tag.expect("a record is not too long").as_ref());
+            let (header, tag) = self.seal_in_place(kind, &mut out[start + HEADER..]);
+            out[start..start + HEADER].copy_from_slice(&header);
+            out.extend_from_slice(tag.as_ref());
         }
+    }
+
+    /// Returns what goes before and after the content of one record.
+    pub fn seal_in_place(&mut self, kind: Kind, content: &mut [u8]) -> ([u8; HEADER], Tag) {
+        let header = (content.len() as u32 | (kind as u32) << 24).to_le_bytes();
+        let (key, number) = self.0.next(|keys| keys.local);
+        (header, key.encrypt_in_place(number, &header, content).expect("a record is not too long"))
     }
 }
 

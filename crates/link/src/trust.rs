@@ -38,6 +38,12 @@ impl Trust {
         Ok(())
     }
 
+    /// Whether there is nothing to check or to prove.
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        self.checked == self.proved && self.checked == Some(self.secret.edition())
+    }
+
     pub fn take_proofs(&mut self, proofs: &[u8]) {
         (self.proofs, self.checked) = (proofs.into(), None);
     }

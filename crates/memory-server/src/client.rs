@@ -58,7 +58,7 @@ impl Client {
             self.released += length;
             self.last_active = now;
         }
-        self.connection.send(&self.replies[start..self.released])?;
+        self.connection.send_and_spoil(&mut self.replies[start..self.released])?;
         if self.released == self.replies.len() {
             buffers::give_back(&mut self.replies);
             self.released = 0;
