@@ -17,6 +17,8 @@ const LIVE_TARGET: Duration = Duration::from_millis(20);
 const BULK_TARGET: Duration = Duration::from_millis(10);
 /// Before writes are refused, a longer queue is tried: it may be only a crowded host's delay, and the demand a new one.
 const PRESSED_TARGET: Duration = Duration::from_millis(80);
+/// For this long after live writes [have waited](Head::WAITING), their credit and their steward's log are patient.
+pub const PATIENT_FOR: Duration = Duration::from_secs(1);
 /// A lane may send while less than this is owed in it, so a write of any size gets through.
 const LEAST: usize = 1 << 10;
 /// What an idle origin may send at once, beside its share of what the steward has lately completed in the target's time.
@@ -48,8 +50,8 @@ pub struct Account {
     /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
     pub is_urgent: bool,
-    /// See [`Head::PRESSED`].
-    pub is_pressed: bool,
+    /// [`Head::WAITING`] and [`Head::PRESSED`], if they are to be shown.
+    pub pressure: u8,
 }
 
 impl Account {
@@ -90,6 +92,7 @@ impl Account {
 pub struct Grant {
     control: Control,
     answered: u32,
+    patient_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
 }
@@ -113,6 +116,8 @@ pub struct Conditions {
     pub lag: Duration,
     /// The mean of what its origins have [completed](Grant::completed).
     pub share: usize,
+    /// Whether there are live requests that bulk writes must yield to.
+    pub has_live: bool,
 }
 
 /// Both sides, for one session.
@@ -133,7 +138,7 @@ impl Credit {
         head.answered = account.answered.into();
         let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
         head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
-        head.flags |= if account.is_pressed { Head::PRESSED } else { 0 };
+        head.flags |= account.pressure;
         head
     }
 
@@ -142,7 +147,7 @@ impl Credit {
     pub fn hear(
         &mut self,
         head: &Head,
-        Conditions { now, round_trip, delay, lag, share }: Conditions,
+        Conditions { now, round_trip, delay, lag, share, has_live }: Conditions,
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
@@ -156,17 +161,21 @@ impl Credit {
             round_trip,
             delay,
         };
+        if head.has(Head::WAITING) {
+            grant.patient_until = now + PATIENT_FOR;
+        }
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
             (_, true) => PRESSED_TARGET,
-            (true, _) => BULK_TARGET,
+            (true, _) if has_live => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
         let even = part(share, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
         let more = if is_pressed { sample.in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
-        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy };
+        let is_patient = now < grant.patient_until || !has_live;
+        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }

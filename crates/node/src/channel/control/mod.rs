@@ -8,7 +8,8 @@
 //! - A queue that stands over the target is cut out of a full window at once, as BBR drains its own.
 //! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
 //!
-//! A *greedy* sender gets no such room and no cut back, since it would fill them at once.
+//! A *greedy* sender gets no such room and no cut back, since it would fill them at once. A *patient* one would rather
+//! have a longer queue than an idle path, so it allows for twice the spread that the path had while the window was not full.
 
 #[cfg(test)]
 mod tests;
@@ -17,8 +18,9 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// A queue *stands* once every sample has shown it for so many times the target, and at least this long, as in CoDel.
-const INTERVAL: (u32, Duration) = (5, Duration::from_millis(50));
+/// A queue *stands* once every sample has shown it for so many times the target, within these bounds, as in CoDel.
+const INTERVAL: (u32, Duration, Duration) =
+    (5, Duration::from_millis(50), Duration::from_millis(250));
 /// With no queue, even a window that carries nothing grows by so many bytes in this time.
 const PROBE: (usize, Duration) = (1 << 10, Duration::from_millis(10));
 /// A rate is that of about this long. What is not used of a window halves in it, so a caller that works in bursts need
@@ -28,6 +30,8 @@ pub const MEMORY: Duration = Duration::from_millis(500);
 const HEADROOM: u32 = 12;
 /// The target is at least so many times the mean fall of about so many round trips, but grows at most so many times.
 const SPREAD: (u32, u32, u32) = (4, 16, 5);
+/// Patience goes no further. A logged write stands in two queues, and longer ones would let its steward's read leases lapse.
+const MOST_PATIENT: Duration = Duration::from_millis(100);
 /// A path has narrowed if it answers steadily for this long, and still has so many times as much under way.
 const NARROWED: (Duration, usize) = (Duration::from_millis(150), 4);
 /// A delay that outlasts so many cuts is none of this sender's making. A greedy one waits for the second number, since
@@ -62,6 +66,8 @@ pub struct Aim {
     pub share: usize,
     /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
     pub is_greedy: bool,
+    /// Nothing that stands in its queue is more urgent than its own work.
+    pub is_patient: bool,
 }
 
 /// The mean fall from one round trip to the next that began after it. A queue that builds or stands has none.
@@ -124,14 +130,17 @@ pub struct Control {
     shortest: Duration,
     base: Duration,
     spread: Spread,
+    /// The same while the window has long had room, so that none of it is of this sender's making.
+    idle_spread: Spread,
     excess: Option<Excess>,
 }
 
 impl Default for Control {
     fn default() -> Self {
-        let (size, used, sampled, carried, filled, spread, excess) = Default::default();
+        let (size, used, sampled, carried, filled, spread, idle_spread, excess) =
+            Default::default();
         let (shortest, base) = (Duration::MAX, Duration::MAX);
-        Self { size, used, sampled, carried, filled, shortest, base, spread, excess }
+        Self { size, used, sampled, carried, filled, shortest, base, spread, idle_spread, excess }
     }
 }
 
@@ -158,7 +167,9 @@ impl Control {
         let passed = now - std::mem::replace(&mut self.sampled, now);
         self.carried = part(self.carried, MEMORY, MEMORY + passed) + completed;
         (self.shortest, self.base) = (self.shortest.min(round_trip), self.base.min(round_trip));
-        let target = (SPREAD.0 * self.spread.fall).clamp(aim.target, SPREAD.2 * aim.target);
+        let allowed = |spread: Spread| (SPREAD.0 * spread.fall).min(SPREAD.2 * aim.target);
+        let doubled = (2 * allowed(self.idle_spread)).min(MOST_PATIENT) * u32::from(aim.is_patient);
+        let target = aim.target.max(allowed(self.spread)).max(doubled);
         if in_flight >= self.size - self.size / 4 {
             self.filled = now;
         }
@@ -167,6 +178,9 @@ impl Control {
         match self.excess.and_then(|it| it.uncut) {
             Some(_) => self.spread.last = Default::default(),
             None => self.spread.note(round_trip + delay, began, most, now),
+        }
+        if self.filled + MEMORY < began {
+            self.idle_spread.note(round_trip, began, target, now);
         }
         let room = target.saturating_sub(round_trip - self.base + delay);
         let earned = completed.max(part(aim.share, passed.min(aim.target), aim.target));
@@ -205,7 +219,7 @@ impl Control {
         excess.round_trip = excess.round_trip.min(round_trip);
         excess.with_delay = excess.with_delay.min(round_trip + delay);
         let is_first = excess.uncut.is_none();
-        if lasted < INTERVAL.1.max(INTERVAL.0 * target * u32::from(is_first)) {
+        if lasted < (INTERVAL.0 * target * u32::from(is_first)).clamp(INTERVAL.1, INTERVAL.2) {
             return;
         }
         if is_first && self.filled < excess.since {
