@@ -11,4 +11,5 @@ These decisions are about the coordinators, their restarts and their replacement
 | [many-members-and-segments](many-members-and-segments.md) | 2027-01-08 | What grows with 400 nodes and 4 billion keys. |
 | [work-follows-change](work-follows-change.md) | 2027-01-10 | Why a wide cluster never formed, and what the leader spends on 65,536 shards, 200 servers and 400 members. |
 | [two-hundred-servers](two-hundred-servers.md) | 2027-01-10 | What real coordinators spend on 200 servers and 200,000 segments, and what a crowd of 400 members does. |
+| [decisions-in-the-log](decisions-in-the-log.md) | 2027-01-10 | Why the log holds changed rows and no commands, and how coordinators compare their states. |
 | [crowds-and-idle-costs](crowds-and-idle-costs.md) | 2027-01-10 | Why the rehearsal evicted live members, and where three coordinators spend half a core. |
