@@ -309,6 +309,12 @@ impl Pipeline {
         !left.is_zero()
     }
 
+    /// Whether this thread did the node's work when it last waited, and has not given that back.
+    #[doc(hidden)]
+    pub fn drives(&self) -> bool {
+        self.drove
+    }
+
     fn pass(&mut self, span: Duration, ends_at_result: bool) {
         self.disarm();
         self.flush();

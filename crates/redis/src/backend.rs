@@ -36,6 +36,9 @@ pub trait Backend {
     }
 }
 
+/// While a busy front end runs a node that does not rest, it leaves its clients unread for at most this long.
+const UNHEARD: Duration = Duration::from_micros(100);
+
 #[expect(clippy::disallowed_types, reason = "a suspend is the time that this clock leaves out")]
 type Awake = std::time::Instant;
 
@@ -77,11 +80,14 @@ impl Backend for Embedded {
     }
 
     fn flush(&mut self) {
+        let now = boot_nanos();
         if self.unflushed > 0 {
-            self.driving.began(std::mem::take(&mut self.unflushed), boot_nanos());
+            self.driving.began(std::mem::take(&mut self.unflushed), now);
         }
         if self.driving.drives {
             self.pipeline.drive(Duration::ZERO)
+        } else if self.driving.is_busy(now) {
+            self.pipeline.wait(Duration::ZERO)
         } else {
             self.pipeline.flush()
         }
@@ -96,8 +102,15 @@ impl Backend for Embedded {
     }
 
     fn arm(&mut self) -> bool {
-        self.driving.idle(boot_nanos());
+        let now = boot_nanos();
+        self.driving.idle(now);
         self.driving.give_way();
+        if !self.driving.drives && self.driving.is_busy(now) && self.pipeline.drives() {
+            if !self.pipeline.rest() {
+                self.pipeline.wait(UNHEARD);
+            }
+            return false;
+        }
         !self.driving.drives && self.pipeline.arm()
     }
 

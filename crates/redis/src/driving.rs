@@ -3,6 +3,9 @@
 //! It does so in two cases. A client that waits for each reply would otherwise wait for four wake-ups of
 //! the two threads. And in a process with one core, they would take turns on it, each for milliseconds.
 //!
+//! With many jobs it leaves that choice to its pipeline, as any caller does. While one core is enough for both, it
+//! then reads its clients only when the node needs a turn, so no client wakes it and no job changes threads.
+//!
 //! Times are in nanoseconds.
 
 use hotshard_client::Spin;
@@ -40,6 +43,11 @@ impl Driving {
         self.spin.worked(now);
         self.drives |= self.idle_since.take().is_none_or(|since| now - since < DENSE);
         self.drives &= self.shares_core || now >= self.many_until && self.spin.is_on(now);
+    }
+
+    /// Whether it has so many jobs that the node is likely to gather them into rounds.
+    pub fn is_busy(&self, now: u64) -> bool {
+        now < self.many_until && self.under_way > 0
     }
 
     pub fn ended(&mut self, jobs: usize) {
