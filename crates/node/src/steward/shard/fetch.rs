@@ -147,11 +147,11 @@ impl ShardState {
         }
         let (runs, checks) = (self.runs(&fetch), ctx.map.checks(self.id));
         let needs_both = matches!(fetch.waiter, Waiter::Renewal);
+        let mut plain = SmallVec::<[_; 3]>::with_capacity(bytes.len() / BUCKET_BYTES as usize);
         if first.is_none()
             && !needs_both
-            && let buckets = runs.iter().cloned().flatten().zip(bytes.chunks(BUCKET_BYTES as usize))
-            && let Some(plain) =
-                Option::<SmallVec<[_; 3]>>::from_iter(buckets.map(|(at, it)| checks.bucket(at, it)))
+            && (runs.iter().cloned().flatten().zip(bytes.chunks(BUCKET_BYTES as usize)))
+                .all(|(at, it)| checks.bucket(at, it).map(|slots| plain.push(slots)).is_some())
         {
             self.install(&fetch, plain.as_flattened());
             return Some(Fetched::Installed { flaws: 0 });
