@@ -17,6 +17,8 @@ const DENSE: u64 = 300_000;
 const AWAITED: u64 = 1_000_000;
 /// With more jobs than this under way, two threads get them done sooner. That is remembered for so long.
 const LONE: (usize, u64) = (4, 20_000_000);
+/// With more than this, and for as long, it is busy. Fewer clients that wait for each reply gain more from being read at once.
+const MANY: usize = 32;
 
 #[derive(Default)]
 pub struct Driving {
@@ -24,6 +26,7 @@ pub struct Driving {
     shares_core: bool,
     under_way: usize,
     many_until: u64,
+    busy_until: u64,
     /// Since when the front end has had nothing to do, if no job has begun or ended since.
     idle_since: Option<u64>,
     /// Tells whether another thread wants the core.
@@ -40,6 +43,9 @@ impl Driving {
         if self.under_way > LONE.0 {
             self.many_until = now + LONE.1;
         }
+        if self.under_way > MANY {
+            self.busy_until = now + LONE.1;
+        }
         self.spin.worked(now);
         self.drives |= self.idle_since.take().is_none_or(|since| now - since < DENSE);
         self.drives &= self.shares_core || now >= self.many_until && self.spin.is_on(now);
@@ -47,7 +53,7 @@ impl Driving {
 
     /// Whether it has so many jobs that the node is likely to gather them into rounds.
     pub fn is_busy(&self, now: u64) -> bool {
-        now < self.many_until && self.under_way > 0
+        now < self.busy_until && self.under_way > 0
     }
 
     pub fn ended(&mut self, jobs: usize) {
@@ -87,6 +93,18 @@ mod tests {
         assert!(driving.drives);
         driving.idle(9400 * MICRO);
         assert!(!driving.drives);
+    }
+
+    #[test]
+    fn it_is_busy_only_with_jobs_under_way_and_soon_after_there_were_many() {
+        let mut driving = Driving::new(2);
+        driving.began(MANY, 0);
+        assert!(!driving.is_busy(0));
+        driving.began(1, 0);
+        driving.ended(MANY);
+        assert!(driving.is_busy(LONE.1 - 1) && !driving.is_busy(LONE.1));
+        driving.ended(1);
+        assert!(!driving.is_busy(0));
     }
 
     /// How many of 100 requests of so many `jobs` are driven to their end, 400 µs later.

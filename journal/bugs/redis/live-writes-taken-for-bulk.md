@@ -63,6 +63,9 @@ Now its live writes count towards its pace whenever the port finds its socket em
 
 With one connection of 72,000 writes a second and `--delay-us 2500`, on a busy machine, the p99 went from 1,630, 1,622 and 1,589 ms to 238, 136 and 125.
 
+At quarter scale it went from 2,474, 2,474 and 2,490 ms to 173, 138 and 204. The cost is as above: 6M is past saturation once the updates are served, so only 70 to 81% of the lookups were completed, where all had been.
+That build also had [a port that runs its node](../../design/redis/a-busy-port-runs-its-node.md), and the two were not separated.
+
 Taking the rate at which the window filled would have needed no word from the port. But a pipe whose port loses its core for 5 ms would then get a pace, and keep it for good.
 
 ## What is left

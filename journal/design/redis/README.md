@@ -16,4 +16,5 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [reads-in-line](reads-in-line.md) | 2027-01-08 | Why a pipeline that read and wrote one key took a round trip for each command. |
 | [cluster-clients](cluster-clients.md) | 2027-01-10 | What a node tells cluster clients, so that they outlive it. |
 | [users](users.md) | 2027-01-10 | Where the users of the Redis port differ from those of Valkey. |
+| [a-busy-port-runs-its-node](a-busy-port-runs-its-node.md) | 2027-01-10 | What one thread for the port and its node gains under load, and what it costs a few waiting clients. |
 | [tls-handshakes](tls-handshakes.md) | 2027-01-10 | Why another thread answers the hello of a TLS client. |
