@@ -12,7 +12,7 @@ mod sites;
 mod supervision;
 mod victims;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
@@ -112,6 +112,11 @@ impl Cleaner {
         (!victims.is_empty()).then_some(Proposal::Cleaned { as_of, victims })
     }
 
+    /// The victims that wait only for a few slow stewards.
+    pub fn parked(&self) -> &BTreeSet<SegmentId> {
+        &self.supervisor.backlog.parked
+    }
+
     /// The segments that the queue has yet to fill.
     fn owed(&self) -> u64 {
         self.supervisor.backlog.unmoved as u64
@@ -176,7 +181,7 @@ impl Cleaner {
     ) {
         let totals = &reports.totals;
         self.supervisor.follow(view, totals);
-        self.demand.sample(view, totals, self.supervisor.backlog.prompt);
+        self.demand.sample(view, totals, view.state.victims.len() - self.parked().len());
         self.changes.follow(changes(totals), view.awake);
         self.follow_ids(totals, view);
         self.damaged.retain(|&id, &mut (born, since)| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_map::Counters;
 use tracing::warn;
 
@@ -29,9 +29,8 @@ const LAG: (u32, u32) = (5, 2);
 /// counts on it, so that others are queued in its place.
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
-    /// How many victims are not parked.
-    pub prompt: usize,
-    /// What they will free, and the room that is yet to be filled for all victims.
+    pub parked: BTreeSet<SegmentId>,
+    /// What the others will free, and the room that is yet to be filled for all victims.
     pub frees: f64,
     pub unmoved: f64,
     /// What was live in those that are not parked, by the steward that has most of each.
@@ -117,6 +116,7 @@ impl Supervisor {
             let is_new = !seen.contains_key(&victim.queued);
             new_bytes += if is_new { u64::from(victim.live_bytes) } else { 0 };
             if view.awake - self.batches[&victim.queued] > overdue {
+                backlog.parked.insert(id);
                 continue;
             }
             // One that a ledger has yet to read is only retained.
@@ -127,7 +127,6 @@ impl Supervisor {
                     / 2.0
             });
             *backlog.by_mover.entry(mover).or_default() += live;
-            backlog.prompt += 1;
         }
         let (unmoved, counted) = self.unmoved_bytes;
         let unmoved = unmoved.saturating_sub(totals.relocated_bytes - counted) + new_bytes;

@@ -242,7 +242,8 @@ impl Leader {
             steps.extend(view.second.end(&view.state, &view.leases, has_young_ids, view.now));
             self.cleaner.decide(view, &self.reports, &self.servers, steps);
             let least = self.cleaner.repair_floor(view, &self.servers);
-            self.repairer.decide(view, &self.reports, &self.servers, least, steps);
+            let parked = self.cleaner.parked();
+            self.repairer.decide(view, &self.reports, &self.servers, (least, parked), steps);
             self.spreader.decide(view, &self.servers, steps);
         } else if self.has_gathered(view)
             && view.awake >= self.next_form

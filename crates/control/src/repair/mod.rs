@@ -34,13 +34,13 @@ pub(crate) struct Repairer {
 }
 
 impl Repairer {
-    /// Twins leave `least` segments free.
+    /// Twins leave `least` segments free. Of the victims only those get one that are `parked`, since the others are about to be freed.
     pub fn decide(
         &mut self,
         view: View,
         reports: &Reports,
         servers: &ServerWatch,
-        least: u64,
+        (least, parked): (u64, &BTreeSet<SegmentId>),
         steps: &mut Vec<Step>,
     ) {
         steps.extend(self.copiers.relieve(view, reports));
@@ -55,7 +55,8 @@ impl Repairer {
             None => (&mut others, least),
         };
         let mut has_room = BTreeMap::new();
-        let segments = segments.filter(|id| {
+        let stays = |id: &SegmentId| !view.state.victims.contains_key(id) || parked.contains(id);
+        let segments = segments.filter(stays).filter(|id| {
             view.state.staying_replica(*id).is_some_and(|beside| {
                 let look = || view.state.pool.has_room_for_twin(view.map, beside.server, least);
                 *has_room.entry(beside.server).or_insert_with(look)

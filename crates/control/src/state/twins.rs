@@ -12,11 +12,14 @@ use crate::pool::usable;
 
 impl State {
     /// The replica that a twin of the segment would join, if the segment can have one now. No batch that
-    /// counts is added to a sealed or kept segment, and a victim is about to be freed.
+    /// counts is added to a sealed or kept segment, or to a victim.
     pub(crate) fn staying_replica(&self, id: SegmentId) -> Option<Extent> {
         let map = &self.map;
         let row = map.log_segment(id).filter(|row| self.wants_twin(id, row))?;
-        let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
+        let is_still = matches!(
+            row.state,
+            SegmentState::Sealed | SegmentState::Kept(_) | SegmentState::Victim
+        );
         let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
         self.best_replica(row).filter(|_| is_still && is_free)
     }

@@ -51,4 +51,5 @@ fn no_put_lacks_room_beside_a_slow_steward_when_a_node_and_a_server_die() {
     assert_eq!(shortage(&mut cluster, ms(15_000)), Duration::ZERO);
     (cluster.nodes[1].running, cluster.world.servers[1].answers) = (false, false);
     assert_eq!(shortage(&mut cluster, ms(20_000)), Duration::ZERO);
+    assert_eq!(cluster.status().under_replicated, 0);
 }
