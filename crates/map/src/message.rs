@@ -205,6 +205,10 @@ pub struct Report {
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
     pub last_indexes: Vec<LastIndex>,
+    /// Its lookups would get another thread, and that a core, if it had more to do as a steward.
+    pub may_detach: bool,
+    /// For each steward, how many of this node's live writes it did not take or answer in time.
+    pub refused: Vec<(Incarnation, u32)>,
     /// When the certificate of its Redis port expires, in seconds since 1970.
     pub certificate_expires: Option<i64>,
     /// How many of its shards it knows the number of keys of, and the sum of those.
