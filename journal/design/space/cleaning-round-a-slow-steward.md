@@ -67,6 +67,7 @@ We did not build segments that groups of shards own. A shard that moves would ta
 ## What failed
 
 - **A head start with no bound but the garbage.** In tiny, nearly empty pools it came to half of the pool. Three simulated scripts then no longer reached the rare paths that they are for. It is now at most a quarter, unless the repair needs more.
+- **A pass that could be cut as soon as it had counted.** A slow steward with too little memory for its lists would then walk, be cut and walk again, and move nothing. We found that by reading. A walk now gets half of a pass's time, and relocations at least as long as the walk took.
 - **Laggards' victims with no twin.** The lightest go first, so a laggard may never get to a heavy one. In the model 6 to 16 segments were still short of a replica after 20 s. Parked victims now get twins.
 
 ## Repair on long links
@@ -80,6 +81,21 @@ A read now has 64 KiB for each millisecond of the shortest round trip, within th
 | In one with little | 12 | 32 |
 
 That second includes noticing the restart and the windows' start. A trace showed about 55 MB/s for each copier after that, with its window half used. **So it is still not bound by links of 10 Gbit/s,** since a twin waits for each read.
+
+### On crowded cores
+
+With four runs of the scenario `repair` at once on eight cores of a very busy host, it is short of a replica for about its limit of 2 s. One run at a time there took 0.9 to 1.1 s. Neither of two trials was a clear gain, so neither is in the product.
+
+| Trial | Seconds in three runs |
+|---|---|
+| None | 1.6, 2.0, 2.2 |
+| Reads go by the usual round trip, and not the shortest | 1.6, 1.8, 2.9 |
+| A copier is assured three times as much | 1.2, 1.2, 2.1 |
+| Both | 1.6, 1.6, 1.8 |
+
+## Tiny values on long links
+
+Two real stewards took 75,000 puts a second each, which is their share of 3M, for 12 s. Values had 40 bytes, and round trips took 8 ms, or 50 at p99. The pool was never `Tight`, no update failed, and a put cost 0.67 relocations. That is one run of a dev build.
 
 ## Small pools
 

@@ -178,8 +178,8 @@ impl Cleaner {
         self.moves.log_some(ctx, (shards, log, writes));
         // A pass can be cut short only once all is counted, so no walk waits for relocations.
         while self.walk(ctx, shards, &mut log.inventory).is_some() {}
-        if self.queue.is_empty() && self.fetches == 0 {
-            self.moves.end_walk(&mut log.inventory);
+        if self.queue.is_empty() && self.fetches == 0 && self.moves.end_walk(&mut log.inventory) {
+            self.effort.expect(log.inventory.left_in(&self.victims.taken()));
         }
         while self.moves.has_listed()
             && !log.segments.are_for_puts(ctx)
@@ -382,7 +382,10 @@ impl Cleaner {
         });
         self.effort.under_way.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
-        if is_counted && self.effort.is_overdue(ctx.now) && self.cutting.proposal_due(ctx.now) {
+        if is_counted
+            && self.effort.is_overdue(self.walked, ctx.now)
+            && self.cutting.proposal_due(ctx.now)
+        {
             self.cut_short(ctx, pass);
         }
         // An answer is long, so there are few. But a shard that cannot be walked must not keep back the rest.

@@ -91,20 +91,25 @@ pub struct Effort {
 
 impl Effort {
     /// Begins a pass that is expected to move this many records and bytes.
-    pub fn begin(&mut self, ctx: &Context, (records, bytes): (u64, u64), aim: Aim) {
-        self.expected = records * RECORD + bytes;
+    pub fn begin(&mut self, ctx: &Context, left: (u64, u64), aim: Aim) {
         (self.aim, self.began) = (aim, ctx.now);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+        self.expect(left);
+    }
+
+    /// Takes in how many records and bytes are left to move.
+    pub fn expect(&mut self, (records, bytes): (u64, u64)) {
+        self.expected = self.moving + records * RECORD + bytes;
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
     ///
-    /// Moved records lie in the order of the walk, so a victim's records are often in a few shards,
-    /// and the pages so far say little about the rest. They are the guide only if the survey was low.
+    /// Only the end of a walk shows what is to be moved, so a walk gets at most half of the time.
     pub fn review(&mut self, ctx: &mut Context, pages: Pages, under_way: u64) {
-        let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
-        let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let (all, lag) = (pages.work(ctx) + self.walking + self.expected, self.under_way.lag());
+        let walk = pages.work(ctx) + self.walking;
+        let expected = self.expected.max(if pages.work(ctx) > 0 { walk } else { 0 });
+        let left = pages.work(ctx) + expected.saturating_sub(self.moving);
+        let (all, lag) = (walk + expected, self.under_way.lag());
         // One that has fallen behind catches up, at no more than four times the pace.
         let within = |time: Duration| {
             let time = time - lag.min(time.mul_f64(MOST_LAG));
@@ -130,9 +135,11 @@ impl Effort {
     }
 
     /// Whether the pass has had its time, and so long that ending it costs little beside that.
-    pub fn is_overdue(&self, now: Moment) -> bool {
-        let lag = self.under_way.lag();
-        now - self.began > (self.given + lag).max(OVERDUE.0).max(lag * OVERDUE.1)
+    /// The next may have to walk again, so relocations get at least as long as it took until the last page was `walked`.
+    pub fn is_overdue(&self, walked: Moment, now: Moment) -> bool {
+        let (lag, walked) = (self.under_way.lag(), walked.max(self.began));
+        now - self.began > self.given + lag
+            && now - walked > (walked - self.began).max(OVERDUE.0).max(lag * OVERDUE.1)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -225,6 +232,15 @@ mod tests {
             moved.push(effort.records);
         }
         assert!(moved.windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
+    }
+
+    #[test]
+    fn a_pass_whose_walk_was_slow_has_as_long_again_to_relocate() {
+        let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
+        effort.begin(&ctx, (0, 0), Aim::Space);
+        effort.review(&mut ctx, Pages { here: 50_000, away: 0 }, 0);
+        let at = |millis| Moment(0) + Duration::from_millis(millis);
+        assert_eq!([3900, 4100].map(|now| effort.is_overdue(at(2000), at(now))), [false, true]);
     }
 
     #[test]

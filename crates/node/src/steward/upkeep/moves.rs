@@ -70,10 +70,10 @@ impl Moves {
         self.met.insert(victim);
     }
 
-    /// Takes in what the walk has met. Only now are neighbours read together, and is it known which victims are light.
-    pub fn end_walk(&mut self, inventory: &mut Inventory) {
+    /// Takes in what the walk has met, if anything. Only now are neighbours read together, and is it known which victims are light.
+    pub fn end_walk(&mut self, inventory: &mut Inventory) -> bool {
         if self.met.is_empty() {
-            return;
+            return false;
         }
         self.zones.retain(|(segment, _)| !self.met.contains(segment));
         self.found.retain(|item| !self.met.contains(&item.segment));
@@ -81,6 +81,7 @@ impl Moves {
         met.sort_unstable();
         self.zones.splice(..0, inventory.zones_to_empty(&met));
         inventory.put_lightest_last(&mut self.zones);
+        true
     }
 
     pub fn has_listed(&self) -> bool {
