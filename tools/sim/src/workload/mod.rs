@@ -143,7 +143,8 @@ impl Workload {
         let count =
             |test: fn(&Key) -> bool| self.keys.iter().filter(|key| test(key)).count() as u64;
         (
-            count(|key| key.seen.is_some() && !key.expiring),
+            // A rate limit expires by itself once its bucket is full.
+            count(|key| key.seen.is_some() && !key.expiring && key.holds != Use::Bucket),
             count(|key| key.seen.is_some() || key.expiring),
         )
     }
