@@ -18,3 +18,4 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 | [users](users.md) | 2027-01-10 | Where the users of the Redis port differ from those of Valkey. |
 | [a-busy-port-runs-its-node](a-busy-port-runs-its-node.md) | 2027-01-10 | What one thread for the port and its node gains under load, and what it costs a few waiting clients. |
 | [tls-handshakes](tls-handshakes.md) | 2027-01-10 | Why another thread answers the hello of a TLS client. |
+| [slow-log](slow-log.md) | 2027-01-10 | How the slow log learns whom a command waited for, at no cost to prompt ones. |

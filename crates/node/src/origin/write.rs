@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::{RequestId, ShardId};
+use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, LONG_LAG, Moment, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Outcome};
@@ -26,7 +26,7 @@ use super::{Origin, Running, Work, failed, request_of, split};
 use crate::channel::credit::Lane;
 use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::{Deadline, Done, Job, Ticket};
+use crate::{Awaited, Deadline, Done, Job, Ticket};
 
 /// A write with less time left would be overdue at any steward.
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
@@ -73,9 +73,10 @@ impl Origin {
         ctx.counters.writes += 1;
         // Deletes must not yield while puts wait for the space that they would free.
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
-        let open = open && !(write.patience == 0 && self.sheds_write());
+        let is_shed = open && write.patience == 0 && self.sheds_write();
+        ctx.counters.writes_shed += u64::from(is_shed);
         let work = Work::Write(Writing { write, shard: None, steward: None, in_doubt });
-        if !open {
+        if !open || is_shed {
             return self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
         }
         let id = self.jobs.next_id();
@@ -134,6 +135,7 @@ impl Origin {
                 Err(Unsent::OutOfReach) => {}
             }
         }
+        ctx.counters.writes_queued += 1;
         let waiter =
             Waiter { job: id, since: ctx.now, address, length: writing.write.length() as u32 };
         match self.lines.join(steward, lane, waiter) {
@@ -202,6 +204,17 @@ impl Origin {
 }
 
 impl Writing {
+    pub(super) fn awaited(&mut self, ctx: &Context) -> (Vec<u8>, Awaited<Incarnation>) {
+        let awaited = match (self.steward, self.address(ctx).shard) {
+            (Some(steward), _) => Awaited::Steward(steward.incarnation),
+            (None, Some(shard)) if ctx.map.globals.space != Space::Tight => {
+                Awaited::Line(ctx.shard(shard).placement.steward)
+            }
+            _ => Awaited::Pool(None),
+        };
+        (self.write.key().into(), awaited)
+    }
+
     #[inline]
     fn address(&mut self, ctx: &Context) -> Address {
         if self.shard.is_none() && !ctx.map.shards.is_empty() {
@@ -260,6 +273,16 @@ impl Writing {
         session.credit.account.spend(self.lane(), self.cost(), ctx.now);
         self.steward = Some(session.peer);
         Ok(())
+    }
+
+    /// Counts a live write against its steward, if it was on its way there and ran out of time.
+    pub(super) fn blame_steward(&self, ctx: &mut Context, error: &Error) {
+        let is_late = matches!(error, Error::TryAgain | Error::Unknown)
+            && self.lane() == Lane::Live
+            && ctx.map.globals.space != Space::Tight;
+        if let Some(shard) = self.shard.filter(|_| is_late) {
+            *ctx.refused.entry(ctx.shard(shard).placement.steward).or_default() += 1;
+        }
     }
 
     /// Takes note that no steward has it any more, which frees its credit. Says whether other writes wait for that.
