@@ -42,7 +42,7 @@ On a busy Xeon, `EXISTS`, `TYPE` and `TTL` of a hash of 200 KB with ids took und
 The whole cluster took 10.9 cores for `hot-counter` at 0.5M, 9.0 for `rewrite` at 2M, 11.2 and 12.4 for `ycsb-c` at 2M and 5M, and 11.4 for `auction` at 4M. Rounds fill the time that requests leave.
 At 5M and 6M, where readers detach, it took 15 to 18. With one thread and a period of 600 µs, 5M took 10.1 to 10.6, with a p99 of 3.7 to 4.6 ms.
 
-By source line, no line of the store has 1% of the samples. Prefetches that wait for a free buffer have a sixth of the nodes' own code, in dozens of places, so the misses already overlap as far as the processor allows.
+On a busy Xeon, no line of the store's own source has 1% of the samples. Prefetches have about a sixth of the bidders' samples outside the kernel, in dozens of places. We take that to mean that misses already overlap as far as the processor allows, but the machine has no counters to show it.
 
 ## Changes that did not show
 
