@@ -20,3 +20,4 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [noisy-hosts](noisy-hosts.md) | 2027-01-10 | How the judge and the balancer learn what delays are usual, so that noise moves no shard. |
 | [unequal-nodes](unequal-nodes.md) | 2027-01-10 | What limits static placement, what the best placement would pass, and how the planner sees a full core. |
 | [moves-that-pay](moves-that-pay.md) | 2027-01-10 | How a move's gain is reckoned in queueing, how long it holds writes, and what it gains over static placement. |
+| [load-and-ceilings](load-and-ceilings.md) | 2027-01-10 | Why called stewards get load and no share, how refusals show what a steward can carry, and what bounds the gain over static placement. |
