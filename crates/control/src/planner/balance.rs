@@ -75,8 +75,8 @@ pub(super) struct Balancer {
     /// busy, and the moves themselves change every node's load.
     par: f64,
     jitter: f64,
-    /// Whether a hot set started it, or a node that is swamped or needs help.
-    is_urgent: bool,
+    /// The members that have had a hot set since then, or been swamped or in need. The others' moves are rationed.
+    urgent: BTreeSet<Incarnation>,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
 }
@@ -192,20 +192,18 @@ impl Balancer {
             (node.id, if evidence >= EVIDENCE && is_stuck() { EVIDENCE_IN_TURN } else { evidence })
         };
         self.evidence = board.serving().map(weigh).collect();
-        let is_proven =
-            |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
-        let proven = board.nodes.iter().filter(is_proven);
-        let is_urgent =
-            |node| is_hot(node, gauge) || is_swamped(node, gauge) || need(node, board, gauge) > 0.0;
-        if let Some(is_urgent) = proven.map(is_urgent).max() {
-            self.is_urgent = is_urgent;
+        if self.evidence.values().any(|it| *it >= EVIDENCE) {
             self.evidence.clear();
             if self.turns_left == 0 {
-                self.jitter = gauge.jitter;
+                (self.jitter, self.urgent) = (gauge.jitter, BTreeSet::new());
             }
             (self.turns_left, self.par) = (EPISODE, par(gauge));
         }
         if self.turns_left > 0 {
+            let is_urgent = |it: &&Node| {
+                is_hot(it, gauge) || is_swamped(it, gauge) || need(it, board, gauge) > 0.0
+            };
+            self.urgent.extend(board.nodes.iter().filter(is_urgent).map(|it| it.id));
             self.level(board, gauge, ration);
             self.turns_left -= u32::from(board.pace > 0);
         }
@@ -237,10 +235,10 @@ impl Balancer {
             if is_enough && !gauge.is_weighty(&piece) && board.nodes.iter().any(|it| it.is_extra) {
                 pieces.clear();
             } else if let Some((to, change)) = target(board, *from, &piece, gauge) {
-                if !self.is_urgent
-                    && !change.iter().chain([&piece]).all(|_| ration.take(board.view))
-                {
-                    return;
+                let is_urgent = self.urgent.contains(&board.nodes[*from].id);
+                if !is_urgent && !change.iter().chain([&piece]).all(|_| ration.take(board.view)) {
+                    pieces.clear();
+                    continue;
                 }
                 board.place(&piece, *from, to, piece.owned);
                 change.iter().for_each(|cold| board.place(cold, to, *from, true));
