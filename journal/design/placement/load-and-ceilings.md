@@ -44,9 +44,9 @@ So the planner did not get one cost model in place of its rules. It grew by abou
 
 ## Against static placement
 
-**The aim of 1.5 times is missed. On `clustered` the planner passes no higher rate, and this shape has hardly room for one.** On `heavy-shards` it helps the auctions, and its updates stay over their limit.
+**The aim of 1.5 times is missed. The planner passes no higher rate on either workload, and this shape has hardly room for one.**
 
-These had a release build on a 32-vCPU AMD EPYC, with 10 + 3 on 24 cores, 4M keys and 5 s for each rate, so each has one shift. The build had the changes above, but not the corrected busy time or that day's new cleaning.
+The first runs had a release build on a 32-vCPU AMD EPYC, with 10 + 3 on 24 cores, 4M keys and 5 s for each rate, so each has one shift. The build had the changes above, but not the corrected busy time or that day's new cleaning.
 The tables of `heavy-shards` had 50 MB and loaded at 4 MB/s. A cell has the auctions' and the updates' p99 in ms, and a pass is bold. The host took 16 s from the runs marked †, and at most 5.3 s from the others.
 
 | Workload | Policy | 3M | 4M | 5M |
@@ -77,6 +77,26 @@ A hot set on two nodes makes the balancer level all ten, in 80 to 280 moves. Thr
 In the model they left a slow node at 1.17 or 1.23 times the mean where 1.15 is required, or missed another test's 1.1 by a hair. None was timed.
 The next thing to try is a pressure that comes from the time that writes spend at a steward. Busy time overstates a node whose frames grow with its load, and understates one that cleans in bursts.
 
+### With the corrected busy time
+
+Commit bc38c6b2 ran the same shape three times with each policy in turn. The host took under 0.6 s from each. One static run of `heavy-shards` did not end within the 28 s that it was given.
+
+| Workload and rate | Static | Planner | Its moves |
+|---|---|---|---|
+| `clustered`, 3.5M | 8.1, 18; 5.0, 24; 2.2, 10.2 | 2.1, 12; 2.1, 12; 1.8, 10.4 | 176, 161, 193 |
+| 4.25M | 3.8, 14; 12, 41; 2.7, 13 | 3.9, 20; 2.4, 14; 2.6, 19 | 176, 58, 112 |
+| `heavy-shards`, 4M | **1.6, 8.7**; **1.7, 9.4** | **1.8, 9.8**; **1.7, 8.9**; **1.7, 9.5** | 5, 1, 0 |
+| 5.25M | 2.3, 14; 2.4, 12 | 2.4, 12; 2.2, 11; 3.1, 15 | 5, 6, 9 |
+
+At 3.5M the planner's auctions were the quicker in each round, but neither policy passed. The first sitting's gain on `heavy-shards` did not come again. In one run at 4.25M, 136 moves within 200 ms took the auctions' p99 to 118 ms.
+
+On the cloud network, a debug build ran `clustered` with 4 + 3 on 12 cores of a busy machine, twice with each policy. The planner moved nothing at 0.4M and 0.8M.
+The auctions' p99 was 72 and 101 ms at 0.4M and 94 and 129 at 0.8M for static placement, and 71 and 85, and 100 and 202, with the planner. Those differences are the host's.
+
 ## The simulator's links
 
-SEEDS
+Of the 10,000 seeds that are wanted, 440 were run, on b1f02f31 and so before these changes. They were 120 each of `--links cloud`, `crowded` and `full`, and 80 of `narrow`, from seed 1000 on. A seed takes 1 to 3 s of a core.
+None had an eviction or a stale table, and two narrow ones failed.
+
+- In seed 1029 a shard moved twice. The narrow node had joined after the cluster formed, was given its share, and was then emptied. Seed 2000 shows the same with these changes. It is not fixed, since nothing shows a narrow port before it carries load.
+- In seed 1078 a write ended as `UNKNOWN`. It was not traced.
