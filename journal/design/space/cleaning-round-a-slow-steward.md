@@ -111,3 +111,8 @@ Four runs on a very crowded host then filled 195.5, 196.0, 198.2 and 198.5 MiB, 
 
 Only its steward can move a shard's records, so the cure for the first is to take its shards away. The leader knows the laggards, but does not tell the planner.
 In the second the head start is at its bound of 30% of the garbage. The queue may take only half of the free room, so a pool that has run low cleans at most that much in the time that freeing a victim takes.
+
+**The larger head start costs relocations:** 0.79 for a put in the model, against 0.68. At the [1.1 µs](less-room-kept-free.md#timed) that one took earlier, that is about 0.9 µs for a put. It was not timed again.
+
+**A rack's loss was not timed on a quiet machine.** On saturated cores 45% of the auctions failed after the first 2 s, against 65% before, in one run each at the same time.
+A run with priority on those cores failed 17%. The pool that is left needs about two relocations for a put, so the threads were full long after the repair had ended.
