@@ -74,3 +74,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [two-threads-and-narrow-homes-on-loopback](two-threads-and-narrow-homes-on-loopback.md) | 2027-01-10 | With 40 bidders the new build passes 4M, 0.5.0 passes 6M and Valkey 3.5M. It also has an overload, a kill, quarter scale and the pool slice. |
 | [the-whole-rate](the-whole-rate.md) | 2027-01-10 | 40 bidders and a billion keys at 25M lookups a second, beside Valkey. |
 | [a-tenth-of-the-data](a-tenth-of-the-data.md) | 2027-01-10 | Each step of the run with 4 billion keys, rehearsed with 4 bidders. |
+| [a-stewards-ceiling](a-stewards-ceiling.md) | 2027-01-10 | What writes waited for on 75 machines: three traps, and no common ceiling. |

@@ -30,3 +30,5 @@ A write takes over 400 ms there, and the old rules refused one that had waited 2
 Once only a wait of 0.5 s did, 96 seeds passed, and the test is no longer expected to fail. A longer flood can still outrun credit, which doubles once in the time of a write.
 
 The test later failed again in one seed of twelve, and was marked so. It passes since [a sender that does not fill its window is never cut](../../design/overload/windows-and-noise.md). The other four seeds were not run again.
+
+It failed once more, in seed 26 of 96, and passes since [the changes for a late steward](../../design/overload/patience.md).

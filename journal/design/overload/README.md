@@ -14,3 +14,4 @@ These decisions are about what waits and what is refused when there is too much 
 | [credit](credit.md) | 2027-01-10 | Why writes wait at their origins for credit, and the one rule that sizes every window. |
 | [own-queues](own-queues.md) | 2027-01-10 | Why a node sheds only by its own line, and what twice the capacity gives. |
 | [windows-and-noise](windows-and-noise.md) | 2027-01-10 | Why windows took crowded hosts for queues, and how they tell the two apart now. |
+| [patience](patience.md) | 2027-01-10 | When a window bears a longer queue, and how a late steward is kept from slowing the others. |
