@@ -50,8 +50,26 @@ On separate machines a quarter of the updates were refused while most threads we
 `a_late_server_that_is_needed_causes_no_refusal` passes its 96 seeds, and is no longer expected to fail. It still failed with patience alone.
 The three cures were run together on real machines, so what each gains there by itself is not known.
 
+## On one machine
+
+Each figure is from one run of the tests' build, on a crowded machine. Sixteen nodes and six servers shared eight cores, and completed 3M lookups and 360,000 updates a second with either build.
+The new build also has that hour's other changes.
+
+| Offered 7M, twice in a row | Lookups a second | Updates a second | `UNKNOWN` | Writes sent back | Lookups referred |
+|---|---|---|---|---|---|
+| Before | 1.57M, 1.84M | 416,000, 403,000 | 1,524, 174 | 378,000, 465,000 | 352,000, 668,000 |
+| After | 1.86M, 1.98M | 635,000, 734,000 | 0, 0 | 72,000, 0 | 58,000, 89,000 |
+
+Lookups still fall to two thirds of their best, where the aim is 90%. The generators were too late to send over half of the auctions, so the nodes saw less of an overload and shed only 6% of the writes.
+
+Ports of 100 Mbit/s stored 206,148 puts a second with no move. With one narrow port they stored 532,027 with 128 moves. Neither had an eviction, and both are as before.
+
+On the cloud network, with four nodes and four servers, hotshard completed 945,000 lookups a second at most. At 700,000 nothing failed, and the auctions' p99 was 83 ms.
+Valkey completed half of that rate. At 400,000 the p99 was 45 ms against Valkey's 98. Valkey's most was 700,000, when offered twice that, so the crowded machine may have held it back.
+
 ## What is left
 
 - On links that are both noisy and full, a patient queue of 100 ms leaves a failover less time.
 - A write that has waited 800 ms in a line is still sent with only a second left. It cannot be dated anew, and lengthens its steward's lag to 500 ms.
-- [Links that narrow](../../measurements/breaking-windows-and-reserves.md#links-that-narrow) still end writes as `UNKNOWN`.
+- A Redis connection's window is still a fixed 4,096, which is about 400,000 lookups a second if each takes 10 ms.
+- [Links that narrow](../../measurements/breaking-windows-and-reserves.md#links-that-narrow) were not tried again. The bound for them could apply only to paths that show no spread while the window has room, which this design now measures.

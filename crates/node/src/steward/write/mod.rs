@@ -229,3 +229,39 @@ fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queu
         shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::Fingerprint;
+    use hotshard_format::ids::{RequestId, ShardId};
+    use hotshard_format::write::Write;
+
+    use super::*;
+    use crate::Config;
+    use crate::context::asker::Asker;
+    use crate::steward::Steward;
+
+    /// The steward has no shard, so one step ends each write.
+    #[test]
+    fn a_steward_with_few_turns_takes_more_writes_in_each() {
+        let served = |turn: Duration| {
+            let (mut steward, ctx) = (Steward::default(), &mut Context::new(Config::for_tests()));
+            for tag in 0..10_000 {
+                let (key, dates, came, length) = Default::default();
+                let of = Fingerprint::new(ShardId(0), tag);
+                let asker = Asker { peer: Default::default(), request: RequestId(0) };
+                let (write, deadline) = (Write::DeleteIfEquals(Vec::new()), Moment::NEVER);
+                let queued = Queued { of, asker, key, write, deadline, dates, came, length };
+                steward.writes.queues.push_write(queued);
+            }
+            let each = steward.writes.queues.bytes() / 10_000;
+            steward.serve(ctx);
+            let before = steward.writes.queues.bytes();
+            ctx.now = ctx.now + turn;
+            steward.serve(ctx);
+            (before - steward.writes.queues.bytes()) / each
+        };
+        assert_eq!(served(Duration::from_micros(100)), STRIDES_AT_ONCE * STRIDE);
+        assert!((1900..=2000).contains(&served(Duration::from_millis(8))));
+    }
+}
