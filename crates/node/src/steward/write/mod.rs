@@ -237,15 +237,14 @@ mod tests {
     use hotshard_format::write::Write;
 
     use super::*;
-    use crate::Config;
     use crate::context::asker::Asker;
-    use crate::steward::Steward;
+    use crate::steward::{Steward, with_tables};
 
     /// The steward has no shard, so one step ends each write.
     #[test]
     fn a_steward_with_few_turns_takes_more_writes_in_each() {
         let served = |turn: Duration| {
-            let (mut steward, ctx) = (Steward::default(), &mut Context::new(Config::for_tests()));
+            let (mut steward, ctx) = (Steward::default(), &mut with_tables([]));
             for tag in 0..10_000 {
                 let (key, dates, came, length) = Default::default();
                 let of = Fingerprint::new(ShardId(0), tag);
