@@ -85,6 +85,8 @@ pub struct Status {
     /// Segments and tables with both replicas in one rack.
     pub in_one_rack: u64,
     pub node_list: Vec<NodeStatus>,
+    /// The ledgers that are members.
+    pub ledger_list: Vec<NodeStatus>,
     pub server_list: Vec<ServerStatus>,
     /// The hottest first.
     pub hot_shards: Vec<HotShard>,

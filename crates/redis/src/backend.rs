@@ -5,6 +5,7 @@ use std::time::Duration;
 use hotshard_client::{Done, Job, Moment, Pipeline, Store, UnixMillis, boot_nanos};
 
 use crate::driving::Driving;
+use crate::slow_log::SlowLog;
 use crate::standbys::{Endpoint, Standbys};
 
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
@@ -30,11 +31,16 @@ pub trait Backend {
     fn wall(&self) -> UnixMillis;
     /// The bytes of the node's index, cached values and copies.
     fn memory(&self) -> u64;
+    /// Passes on what the node has seen late jobs wait for.
+    fn tell_waits(&self, _: &mut SlowLog) {}
     /// The Redis ports that take cluster clients, with this one first.
     fn standbys(&self) -> Vec<Endpoint> {
         Vec::new()
     }
 }
+
+/// While a busy front end runs a node that does not rest, it leaves its clients unread for at most this long.
+const UNHEARD: Duration = Duration::from_micros(100);
 
 #[expect(clippy::disallowed_types, reason = "a suspend is the time that this clock leaves out")]
 type Awake = std::time::Instant;
@@ -77,11 +83,14 @@ impl Backend for Embedded {
     }
 
     fn flush(&mut self) {
+        let now = boot_nanos();
         if self.unflushed > 0 {
-            self.driving.began(std::mem::take(&mut self.unflushed), boot_nanos());
+            self.driving.began(std::mem::take(&mut self.unflushed), now);
         }
         if self.driving.drives {
             self.pipeline.drive(Duration::ZERO)
+        } else if self.driving.is_busy(now) {
+            self.pipeline.wait(Duration::ZERO)
         } else {
             self.pipeline.flush()
         }
@@ -96,8 +105,15 @@ impl Backend for Embedded {
     }
 
     fn arm(&mut self) -> bool {
-        self.driving.idle(boot_nanos());
+        let now = boot_nanos();
+        self.driving.idle(now);
         self.driving.give_way();
+        if !self.driving.drives && self.driving.is_busy(now) && self.pipeline.drives() {
+            if !self.pipeline.rest() {
+                self.pipeline.wait(UNHEARD);
+            }
+            return false;
+        }
         !self.driving.drives && self.pipeline.arm()
     }
 
@@ -111,6 +127,10 @@ impl Backend for Embedded {
 
     fn wall(&self) -> UnixMillis {
         self.store.wall()
+    }
+
+    fn tell_waits(&self, log: &mut SlowLog) {
+        log.learn(self.store.take_waits());
     }
 
     fn memory(&self) -> u64 {

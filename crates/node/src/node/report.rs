@@ -16,6 +16,9 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
+    /// See [`Node::add_rest`].
+    rested: Duration,
+    shed_reported: u64,
     /// See [`Node::set_fullness`].
     fullness: f64,
     certificate_expires: Option<i64>,
@@ -99,6 +102,12 @@ impl Node {
         self.reporter.certificate_expires = Some(seconds);
     }
 
+    /// Takes note that a caller slept through this much of the [busy time](Self::add_busy). The node was then gathering
+    /// requests, which is no time for background work, but more load would have filled it.
+    pub fn add_rest(&mut self, time: Duration) {
+        self.reporter.rested += time;
+    }
+
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
@@ -170,13 +179,19 @@ impl Node {
 
     fn report(&mut self) -> Report {
         let ((direct, hot_keys), copy_bytes) = (self.heat(), self.copy_bytes());
-        let (ctx, reporter) = (&self.ctx, &mut self.reporter);
+        let (ctx, reporter) = (&mut self.ctx, &mut self.reporter);
+        // A node that turns its own lookups away is no witness to what holds its writes up.
+        let shed = ctx.counters.lookups_shed;
+        let is_witness = std::mem::replace(&mut reporter.shed_reported, shed) == shed;
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
+        let busy = busy.saturating_sub(std::mem::take(&mut reporter.rested));
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
             busy_micros: busy.as_micros() as u64,
             is_detached: self.lender.is_reading(),
+            may_detach: self.lender.may_detach(),
+            refused: ctx.refused.drain().filter(|_| is_witness).collect(),
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,

@@ -18,7 +18,7 @@ use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_map::*;
 use hotshard_reader::{Host, Lookups, Pace, ParcelId, Reach, Reader, Route};
 use hotshard_wire::region;
-use hotshard_wire::verb::Verb;
+use hotshard_wire::verb::{Encoded, Verb};
 
 pub const STEWARD: Incarnation = Incarnation(1);
 pub const START: u64 = 10;
@@ -35,6 +35,8 @@ pub struct Pool {
     pub now: Moment,
     pub wall: UnixMillis,
     pub is_leased: bool,
+    /// Its lease is the oldest, and ends before the circle is back.
+    pub lapsing: Option<Incarnation>,
     /// It answers nothing, and the host knows.
     pub stuck: Option<ServerId>,
     pub is_budget_spent: bool,
@@ -122,6 +124,7 @@ impl Pool {
             now,
             wall,
             is_leased,
+            lapsing: None,
             stuck,
             is_budget_spent: false,
             silent,
@@ -254,12 +257,12 @@ impl Host for Pool {
         self.missed
     }
 
-    fn lease(&self, _: Incarnation) -> Option<Lease> {
-        self.is_leased.then(Lease::default)
+    fn lease(&self, steward: Incarnation) -> Option<Lease> {
+        self.is_leased.then(|| Lease { asked: Moment(u64::from(self.lapsing != Some(steward))) })
     }
 
-    fn upholds(&self, _: Lease, _: ServerId) -> bool {
-        self.is_leased
+    fn upholds(&self, lease: Lease, _: ServerId) -> bool {
+        self.is_leased && lease != Lease::default()
     }
 
     fn window(&self) -> usize {
@@ -309,8 +312,10 @@ impl Host for Pool {
 
     fn charge_repeat(&self, _: usize, _: usize) {}
 
-    fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
-        for verb in reads {
+    fn send(&mut self, server: ServerId, reads: &Encoded, parcel: ParcelId) -> bool {
+        let mut bytes = reads.bytes();
+        let reads = Vec::from_iter(std::iter::from_fn(|| Verb::decode(&mut bytes).ok()));
+        for verb in &reads {
             if let Verb::Write { bytes, .. } = verb {
                 self.bypasses.push(bytes.to_vec());
             }

@@ -22,11 +22,13 @@ const RECORD: u64 = GENTLE / 50_000;
 /// distant pool would get each pass as one burst, which clients' writes wait behind.
 const MOST_LAG: f64 = 1.0 / 3.0;
 /// No pass is overdue before this long, or before so many times those round trips.
-const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 4);
+const OVERDUE: (Duration, u32) = (Duration::from_millis(200), 2);
 /// The least multiples at any time, while replicas are missing and while puts wait.
 const SLOWEST: f64 = 0.25;
 const REPAIRING: f64 = 1.0;
 const SHORTAGE: f64 = 16.0;
+/// For how long after callers were held back it borrows nothing. That spans many of their bursts.
+const GIVE_WAY: Duration = Duration::from_millis(250);
 /// How many of the log's windows may be under way: at any time, and for what the free space calls for. A relocation takes
 /// three round trips and goes ahead of clients' writes, so it has a third of this many shares of a full link.
 const WINDOWS: [usize; 2] = [1, 4];
@@ -89,20 +91,25 @@ pub struct Effort {
 
 impl Effort {
     /// Begins a pass that is expected to move this many records and bytes.
-    pub fn begin(&mut self, ctx: &Context, (records, bytes): (u64, u64), aim: Aim) {
-        self.expected = records * RECORD + bytes;
+    pub fn begin(&mut self, ctx: &Context, left: (u64, u64), aim: Aim) {
         (self.aim, self.began) = (aim, ctx.now);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+        self.expect(left);
+    }
+
+    /// Takes in how many records and bytes are left to move.
+    pub fn expect(&mut self, (records, bytes): (u64, u64)) {
+        self.expected = self.moving + records * RECORD + bytes;
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
     ///
-    /// Moved records lie in the order of the walk, so a victim's records are often in a few shards,
-    /// and the pages so far say little about the rest. They are the guide only if the survey was low.
+    /// Only the end of a walk shows what is to be moved, so a walk gets at most half of the time.
     pub fn review(&mut self, ctx: &mut Context, pages: Pages, under_way: u64) {
-        let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
-        let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let (all, lag) = (pages.work(ctx) + self.walking + self.expected, self.under_way.lag());
+        let walk = pages.work(ctx) + self.walking;
+        let expected = self.expected.max(if pages.work(ctx) > 0 { walk } else { 0 });
+        let left = pages.work(ctx) + expected.saturating_sub(self.moving);
+        let (all, lag) = (walk + expected, self.under_way.lag());
         // One that has fallen behind catches up, at no more than four times the pace.
         let within = |time: Duration| {
             let time = time - lag.min(time.mul_f64(MOST_LAG));
@@ -120,15 +127,19 @@ impl Effort {
             (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
         };
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
-        ctx.background.assure(Class::Cleaning, rate(multiple), self.aim == Aim::Repair);
+        let borrows = self.aim == Aim::Repair && ctx.now - ctx.callers_held > GIVE_WAY;
+        ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
-    /// Whether the pass has had twice its time, and so long that ending it costs little beside that.
-    pub fn is_overdue(&self, now: Moment) -> bool {
-        now - self.began > (2 * self.given).max(OVERDUE.0).max(self.under_way.lag() * OVERDUE.1)
+    /// Whether the pass has had its time, and so long that ending it costs little beside that.
+    /// The next may have to walk again, so relocations get at least as long as it took until the last page was `walked`.
+    pub fn is_overdue(&self, walked: Moment, now: Moment) -> bool {
+        let (lag, walked) = (self.under_way.lag(), walked.max(self.began));
+        now - self.began > self.given + lag
+            && now - walked > (walked - self.began).max(OVERDUE.0).max(lag * OVERDUE.1)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -221,6 +232,30 @@ mod tests {
             moved.push(effort.records);
         }
         assert!(moved.windows(11).all(|it| (85..=115).contains(&(it[10] - it[0]))));
+    }
+
+    #[test]
+    fn a_pass_whose_walk_was_slow_has_as_long_again_to_relocate() {
+        let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
+        effort.begin(&ctx, (0, 0), Aim::Space);
+        effort.review(&mut ctx, Pages { here: 50_000, away: 0 }, 0);
+        let at = |millis| Moment(0) + Duration::from_millis(millis);
+        assert_eq!([3900, 4100].map(|now| effort.is_overdue(at(2000), at(now))), [false, true]);
+    }
+
+    #[test]
+    fn a_repair_gives_way_to_callers_but_never_stops() {
+        let holding_over = |bearable| {
+            repaired(|ctx, records| {
+                if records > bearable {
+                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
+                }
+            })
+        };
+        assert_eq!(
+            [holding_over(0), holding_over(150)].map(|it| (12..=15).contains(&it)),
+            [true; 2]
+        );
     }
 
     #[test]
