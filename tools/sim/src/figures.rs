@@ -56,6 +56,8 @@ impl Outcomes {
 pub struct Figures {
     pub span: Nanos,
     pub requests: BTreeMap<Request, Outcomes>,
+    /// The puts that each node's loader completed.
+    pub loaded: BTreeMap<usize, u64>,
     /// The nodes' own counts.
     pub counters: Counters,
     pub moves: u64,
@@ -79,6 +81,7 @@ impl Figures {
             own.unknown += theirs.unknown;
             theirs.times.iter().for_each(|(at, count)| *own.times.entry(*at).or_default() += count);
         }
+        other.loaded.iter().for_each(|(node, puts)| *self.loaded.entry(*node).or_default() += puts);
         self.span += other.span;
         self.counters = self.counters.zip(&other.counters, u64::wrapping_add);
         self.moves += other.moves;

@@ -62,6 +62,9 @@ impl World {
     /// Goes on if the job was a loader's, and says whether it was.
     pub(crate) fn loader_goes_on(&mut self, ticket: Ticket, has_failed: bool) -> bool {
         let Some(shift) = self.puts.remove(&ticket.0) else { return false };
+        if !has_failed && self.calm.span.contains(&self.now()) {
+            *self.tally.figures.loaded.entry(shift.node).or_default() += 1;
+        }
         self.queue.after(if has_failed { WAITS.0 } else { WAITS.1 }, Event::Load(shift));
         true
     }

@@ -25,6 +25,8 @@ const LEAST: usize = 1 << 10;
 const BURST: usize = 4 << 10;
 /// The credit that pressed writes may have beyond what has lately been completed.
 const MOST_AHEAD: usize = 128 << 10;
+/// A bulk origin is [told](Shares::blame) of at most so many times the steward's delay, and of at least one part in so many.
+const MOST_BLAME: f64 = 4.0;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,12 +97,53 @@ pub struct Grant {
     patient_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
+    /// The origin's last head said that only bulk writes want credit.
+    is_bulk: bool,
 }
 
 impl Grant {
     /// What the origin has had answered in about the last [`MEMORY`].
-    pub fn completed(&self) -> usize {
+    fn completed(&self) -> usize {
         self.control.carried()
+    }
+
+    #[inline]
+    fn size(&self) -> usize {
+        self.control.size().min(self.most)
+    }
+}
+
+/// What a steward's origins get on average.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shares {
+    /// The mean of what they have [completed](Grant::completed), and the same among the bulk ones.
+    completed: usize,
+    bulk_completed: usize,
+    /// The mean credit of the bulk ones, weighted by itself so that those which can use little count for little.
+    bulk_credit: f64,
+}
+
+impl Shares {
+    pub fn of<'a>(grants: impl Iterator<Item = &'a Grant>) -> Self {
+        let (mut all, mut bulk, mut credit) = ((0, 0), (0, 0), (0.0, 0.0));
+        for grant in grants {
+            all = (all.0 + grant.completed(), all.1 + 1);
+            if grant.is_bulk {
+                let size = grant.size() as f64;
+                bulk = (bulk.0 + grant.completed(), bulk.1 + 1);
+                credit = (credit.0 + size * size, credit.1 + size);
+            }
+        }
+        let [completed, bulk_completed] = [all, bulk].map(|(sum, count)| sum / count.max(1));
+        Self { completed, bulk_completed, bulk_credit: credit.0 / credit.1.max(1.0) }
+    }
+
+    /// How much of the steward's `delay` a bulk origin with this `credit` answers for. One that has less than the others
+    /// so grows while they are cut, until all have the same or are held back by something else.
+    #[inline]
+    fn blame(self, delay: Duration, credit: usize) -> Duration {
+        let part = (credit as f64 + 1.0) / (self.bulk_credit + 1.0);
+        delay.mul_f64(part.clamp(1.0 / MOST_BLAME, MOST_BLAME))
     }
 }
 
@@ -114,8 +157,7 @@ pub struct Conditions {
     pub delay: Duration,
     /// How late its turns are. That delays every frame, whatever the credit.
     pub lag: Duration,
-    /// The mean of what its origins have [completed](Grant::completed).
-    pub share: usize,
+    pub shares: Shares,
     /// Whether there are live requests that bulk writes must yield to.
     pub has_live: bool,
 }
@@ -132,9 +174,8 @@ impl Credit {
     #[inline]
     pub fn show(&self, mut head: Head) -> Head {
         let (account, grant) = (&self.account, &self.grant);
-        let granted = grant.control.size().min(grant.most);
         [head.credit, head.owed] =
-            [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
+            [grant.size(), account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
         let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
         head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
@@ -147,36 +188,38 @@ impl Credit {
     pub fn hear(
         &mut self,
         head: &Head,
-        Conditions { now, round_trip, delay, lag, share, has_live }: Conditions,
+        Conditions { now, round_trip, delay, lag, shares, has_live }: Conditions,
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
         // A relayed frame may have been overtaken.
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
+        let was_bulk = std::mem::replace(&mut grant.is_bulk, is_bulk) && std::env::var_os("UNFAIR").is_none();
         let sample = Sample {
             in_flight: head.owed.get() as usize,
             completed,
             began: Moment(head.echo.get()),
             round_trip,
-            delay,
+            delay: if is_bulk && was_bulk { shares.blame(delay, grant.size()) } else { delay },
         };
         if head.has(Head::WAITING) {
             grant.patient_until = now + PATIENT_FOR;
         }
-        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
             (_, true) => PRESSED_TARGET,
             (true, _) if has_live => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
-        let even = part(share, target, MEMORY);
+        let even = part(shares.completed, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
         let more = if is_pressed { sample.in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
         let is_patient = now < grant.patient_until || !has_live;
         let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
+        let share = shares.completed.max(if is_bulk && was_bulk { shares.bulk_completed } else { 0 });
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
 }

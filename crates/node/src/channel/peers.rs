@@ -14,6 +14,7 @@ use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
+use crate::channel::credit::Shares;
 use crate::channel::agenda::{Agenda, Times};
 use crate::channel::dial::Links;
 use crate::channel::heartbeat::Watch;
@@ -56,8 +57,8 @@ pub struct Peers {
     departed: FxHashMap<Incarnation, Lease>,
     /// Of any member that may be a steward, when `watch` last looked.
     longest_silence: Duration,
-    /// The mean of what the members have [completed](super::credit::Grant::completed), as of then.
-    pub share: usize,
+    /// What the members got from this steward, as of then.
+    pub shares: Shares,
 }
 
 impl Peers {
@@ -129,8 +130,7 @@ impl Peers {
             .filter(|session| session.may_steward)
             .map(|session| self.silence(session, now));
         self.longest_silence = silences.max().unwrap_or_default();
-        let completed = self.all().map(|it| it.credit.grant.completed());
-        self.share = completed.sum::<usize>() / self.len().max(1);
+        self.shares = Shares::of(self.all().map(|it| &it.credit.grant));
     }
 
     /// The silence after which a lookup with this much time should not wait for a member, if any is

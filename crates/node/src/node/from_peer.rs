@@ -66,11 +66,11 @@ impl Node {
         if head.has(Head::WAITING) {
             steward.hear_of_waits(ctx.now);
         }
-        let (delay, lag, share) = (steward.write_delay(ctx), ctx.lag, ctx.peers.share);
+        let (delay, lag, shares) = (steward.write_delay(ctx), ctx.lag, ctx.peers.shares);
         let has_live = steward.spare.has_live();
         let Some(session) = ctx.peers.session(peer) else { return };
         if let Some(round_trip) = session.transit.note(head, shown) {
-            let conditions = Conditions { now: shown, round_trip, delay, lag, share, has_live };
+            let conditions = Conditions { now: shown, round_trip, delay, lag, shares, has_live };
             session.credit.hear(head, conditions);
         }
         if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
