@@ -3,7 +3,7 @@
 n=$(($(cat /tmp/n 2>/dev/null || echo 0) + 1)); echo $n >/tmp/n
 H=$PWD/../candidate/target/release/hotshard
 Q='--nodes 10 --memory-servers 3 --cores 24 --even-memory --keys 4M'
-row='def r: . * 100 | round / 100; .runs[] | "\(.rate/1e6)M \(.completed_share|r) p \(.p99_ms|r) u \(.update_p50_ms|r) \(.update_p99_ms|r) c \(.cpu.cores_used|r) T \(.nodes.period_ms//0|r) rel \(.nodes.counters | .relocations/(.writes+1)|r) rs \(.nodes.counters.reshapes) wk \(.nodes.counters.pages_walked) used \(.pool.used_share|r) f \(.failed_updates) w \(.wrong_answers)"'
+row='def r: . * 100 | round / 100; "load \(.settings.load_seconds.last|r)", (.runs[] | "\(.rate/1e6)M \(.completed_share|r) p \(.p99_ms|r) u \(.update_p50_ms|r) \(.update_p99_ms|r) c \(.cpu.cores_used|r) T \(.nodes.period_ms//0|r) rel \(.nodes.counters | .relocations/(.writes+1)|r) rs \(.nodes.counters.reshapes) wk \(.nodes.counters.pages_walked) used \(.pool.used_share|r) f \(.failed_updates) w \(.wrong_answers)")'
 b() {
     echo "# $1 $2 ${*:4}"; rm -f /tmp/passes
     EXP=$(($1 + 64)) timeout 40 $H bench "$2" --rates "$3" --duration 3 --warm-up 1 --ageing 1 --json $Q "${@:4}" 2>/dev/null | jq -r "$row"
@@ -14,7 +14,7 @@ case $n in
 1) for e in 0 1 3 11; do b $e $Y; done; tail -6 /tmp/passes;;
 2) for e in 0 4; do b $e $Y --node-memory 60MB; done; for e in 19 0; do b $e $Y; done;;
 3) for e in 0 4 23; do b $e auction 4M,4M --via redis; done; tail -6 /tmp/passes;;
-4) for e in 3 1 31; do b $e $Y; done;;
+4) for e in 1795 1793 1823; do b $e $Y; done;;
 5) for e in 0 23; do b $e auction 4M,5M; done;;
-6) for e in 0 23; do b $e rewrite 2M,4M; done;;
+6) for e in 0 1815; do b $e rewrite 2M,4M; done;;
 esac

@@ -99,6 +99,7 @@ pub struct Grant {
     most: usize,
     /// The origin's last head said that only bulk writes want credit.
     is_bulk: bool,
+    owed: usize,
 }
 
 impl Grant {
@@ -129,7 +130,7 @@ impl Shares {
         for grant in grants {
             all = (all.0 + grant.completed(), all.1 + 1);
             if grant.is_bulk {
-                let size = grant.size() as f64;
+                let size = grant.owed as f64;
                 bulk = (bulk.0 + grant.completed(), bulk.1 + 1);
                 credit = (credit.0 + size * size, credit.1 + size);
             }
@@ -196,13 +197,13 @@ impl Credit {
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
-        let was_bulk = std::mem::replace(&mut grant.is_bulk, is_bulk) && std::env::var_os("UNFAIR").is_none();
+        let was_bulk = std::mem::replace(&mut grant.is_bulk, is_bulk) && crate::exp() >= 256;
         let sample = Sample {
             in_flight: head.owed.get() as usize,
             completed,
             began: Moment(head.echo.get()),
             round_trip,
-            delay: if is_bulk && was_bulk { shares.blame(delay, grant.size()) } else { delay },
+            delay: if crate::exp() & 256 != 0 && is_bulk && was_bulk { shares.blame(delay, grant.owed) } else { delay },
         };
         if head.has(Head::WAITING) {
             grant.patient_until = now + PATIENT_FOR;
@@ -218,7 +219,16 @@ impl Credit {
         let is_greedy = is_bulk || is_pressed;
         let is_patient = now < grant.patient_until || !has_live;
         let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
+        if crate::exp() & 128 != 0 && sample.in_flight > 0 {
+            println!("T {} {:p} size {} owed {} done {} rtt {} delay {} blamed {} lag {} bulk {is_bulk} live {has_live} most {}", now.0 / 1_000_000 % 100000, grant, grant.size() / 1000, sample.in_flight / 1000, grant.completed() / 1000, round_trip.as_millis(), delay.as_millis(), sample.delay.as_millis(), lag.as_millis(), grant.most / 1000);
+        }
         grant.control.follow(sample, aim, now);
+        grant.owed = sample.in_flight;
+        let over = if crate::exp() & 1024 != 0 { BULK_TARGET } else { target };
+        if crate::exp() & 512 != 0 && is_bulk && was_bulk && delay > over {
+            let lead = if crate::exp() & 2048 != 0 { (shares.bulk_completed as f64 / grant.completed().max(1) as f64).clamp(0.5, 1.0) } else { 1.0 };
+            grant.control.limit(BURST + (shares.bulk_credit * lead) as usize);
+        }
         let share = shares.completed.max(if is_bulk && was_bulk { shares.bulk_completed } else { 0 });
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }

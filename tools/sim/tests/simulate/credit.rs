@@ -40,25 +40,17 @@ fn a_long_round_trip_starves_no_loader() {
     assert!(puts.quantile(0.5) <= 5 * 30 * MILLI, "{}", tally.figures);
 }
 
-/// One steward's thread is the narrowest part. One loader begins alone, and the others join it after a second.
+/// One steward's thread is the narrowest part, and one of the four loaders is on its node.
 #[test]
 fn loaders_share_a_full_steward_evenly() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let tally = assert_passes(1, |_| {
-            let sizes = Sizes { value_bytes: Some(400), seconds: Some(4), ..loading(10_000, 2048) };
-            let mut plan = Plan::with_links(Links::Full, sizes, seed);
+            let mut plan = Plan::with_links(Links::Full, Sizes { value_bytes: Some(400), ..loading(10_000, 2048) }, seed);
             (plan.setup.shards, plan.setup.policy) = (1, Policy::Static);
             (plan.setup.first_buckets, plan.setup.work) = (8192, std::env::var("W").unwrap().parse::<u64>().unwrap() * MICRO);
-            for scene in &mut plan.scenes {
-                let is_first = matches!(scene.start, Start::With(Who::Host(Host::Node(node))) if node == seed as usize);
-                if let [(_, _, Fault::Load(loader))] = &mut scene.acts[..]
-                    && !is_first
-                {
-                    (scene.at, loader.span) = (SECOND, loader.span - SECOND);
-                }
-            }
             plan
         });
-        println!("{:?} {}", tally.figures.loaded, tally.figures);
+        let (puts, loaded) = (tally.figures.of(Request::Put), tally.figures.loaded.values());
+        println!("R {} {} {} {}", loaded.clone().min().unwrap(), loaded.max().unwrap(), puts.completed, puts.refused);
     }
 }

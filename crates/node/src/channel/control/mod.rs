@@ -162,6 +162,11 @@ impl Control {
         self.carried
     }
 
+    /// Cuts it to this size, if it is larger.
+    pub fn limit(&mut self, most: usize) {
+        self.size = self.size.min(most);
+    }
+
     pub fn follow(&mut self, sample: Sample, aim: Aim, now: Moment) {
         let Sample { in_flight, completed, began, round_trip, delay } = sample;
         let passed = now - std::mem::replace(&mut self.sampled, now);
