@@ -11,10 +11,8 @@ b() {
 }
 Y='ycsb-a 1M,1M'
 case $n in
-1) for e in 0 1 3 11; do b $e $Y; done; tail -6 /tmp/passes;;
-2) for e in 0 4; do b $e $Y --node-memory 60MB; done; for e in 19 0; do b $e $Y; done;;
-3) for e in 0 4 23; do b $e auction 4M,4M --via redis; done; tail -6 /tmp/passes;;
-4) for e in 1795 1793 1823; do b $e $Y; done;;
-5) for e in 0 23; do b $e auction 4M,5M; done;;
-6) for e in 0 1815; do b $e rewrite 2M,4M; done;;
+1) for e in 4099 8195; do b $e $Y; done;;
+2) for e in 8203 12299; do b $e $Y; done; tail -6 /tmp/passes;;
+3) for e in 0 4107; do b $e $Y; done;;
+4) for e in 0 8203; do b $e ycsb-a 0.5M,0.75M; done;;
 esac

@@ -133,6 +133,9 @@ impl Effort {
         let cleaning = ctx.map.globals.cleaning;
         let walks = self.pages + pages.here + pages.away > 0;
         self.given = if walks || is_routine && crate::exp() & 4 != 0 { cleaning.longest_pass() } else { cleaning.usual_pass() };
+        if walks && is_routine {
+            self.given *= 1 << (crate::exp() >> 12 & 3);
+        }
         let needed = if self.aim == Aim::Survey { 0.0 } else { within(cleaning.longest_pass()) };
         let multiple = match (self.aim, ctx.map.globals.space.has_room()) {
             (Aim::Survey, true) => 1.0,
