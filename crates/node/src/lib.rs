@@ -34,9 +34,3 @@ pub use node::detached::Note;
 pub use node::mirror::Mirror;
 pub use node::trouble::Trouble;
 pub use node::waits::{Awaited, Wait};
-
-/// The experiment's switches.
-pub fn exp() -> u32 {
-    static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("EXP").map_or(0, |it| it.parse().unwrap()));
-    *IT
-}

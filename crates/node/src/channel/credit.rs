@@ -25,7 +25,7 @@ const LEAST: usize = 1 << 10;
 const BURST: usize = 4 << 10;
 /// The credit that pressed writes may have beyond what has lately been completed.
 const MOST_AHEAD: usize = 128 << 10;
-/// A bulk origin is [told](Shares::blame) of at most so many times the steward's delay, and of at least one part in so many.
+/// A bulk origin [answers](Shares::blame) for at most so many times the steward's delay, and for at least one part in so many.
 const MOST_BLAME: f64 = 4.0;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
@@ -97,9 +97,8 @@ pub struct Grant {
     patient_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
-    /// The origin's last head said that only bulk writes want credit.
-    is_bulk: bool,
-    owed: usize,
+    /// What the origin was owed at its last head, if only bulk writes wanted credit then.
+    bulk_owed: Option<usize>,
 }
 
 impl Grant {
@@ -107,43 +106,37 @@ impl Grant {
     fn completed(&self) -> usize {
         self.control.carried()
     }
-
-    #[inline]
-    fn size(&self) -> usize {
-        self.control.size().min(self.most)
-    }
 }
 
-/// What a steward's origins get on average.
+/// What a steward's origins have of it on average.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shares {
     /// The mean of what they have [completed](Grant::completed), and the same among the bulk ones.
     completed: usize,
     bulk_completed: usize,
-    /// The mean credit of the bulk ones, weighted by itself so that those which can use little count for little.
-    bulk_credit: f64,
+    /// The mean of what the bulk ones are owed. It is weighted by itself, so that those which can use little count for little.
+    bulk_owed: f64,
 }
 
 impl Shares {
     pub fn of<'a>(grants: impl Iterator<Item = &'a Grant>) -> Self {
-        let (mut all, mut bulk, mut credit) = ((0, 0), (0, 0), (0.0, 0.0));
+        let (mut all, mut bulk, mut squares, mut sum) = ((0, 0), (0, 0), 0.0, 0.0);
         for grant in grants {
             all = (all.0 + grant.completed(), all.1 + 1);
-            if grant.is_bulk {
-                let size = grant.owed as f64;
+            if let Some(owed) = grant.bulk_owed.map(|it| it as f64) {
                 bulk = (bulk.0 + grant.completed(), bulk.1 + 1);
-                credit = (credit.0 + size * size, credit.1 + size);
+                (squares, sum) = (squares + owed * owed, sum + owed);
             }
         }
         let [completed, bulk_completed] = [all, bulk].map(|(sum, count)| sum / count.max(1));
-        Self { completed, bulk_completed, bulk_credit: credit.0 / credit.1.max(1.0) }
+        Self { completed, bulk_completed, bulk_owed: squares / f64::max(sum, 1.0) }
     }
 
-    /// How much of the steward's `delay` a bulk origin with this `credit` answers for. One that has less than the others
-    /// so grows while they are cut, until all have the same or are held back by something else.
+    /// How much of the steward's `delay` a bulk origin answers for. One that is `owed` less than the others so grows
+    /// while they are cut, until all have the same or something else holds it back.
     #[inline]
-    fn blame(self, delay: Duration, credit: usize) -> Duration {
-        let part = (credit as f64 + 1.0) / (self.bulk_credit + 1.0);
+    fn blame(self, delay: Duration, owed: usize) -> Duration {
+        let part = (owed as f64 + 1.0) / (self.bulk_owed + 1.0);
         delay.mul_f64(part.clamp(1.0 / MOST_BLAME, MOST_BLAME))
     }
 }
@@ -175,8 +168,9 @@ impl Credit {
     #[inline]
     pub fn show(&self, mut head: Head) -> Head {
         let (account, grant) = (&self.account, &self.grant);
+        let granted = grant.control.size().min(grant.most);
         [head.credit, head.owed] =
-            [grant.size(), account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
+            [granted, account.owed()].map(|it| u32::try_from(it).unwrap_or(u32::MAX).into());
         head.answered = account.answered.into();
         let has_bulk = account.is_awaited || account.owed[Lane::Bulk as usize] > 0;
         head.flags |= if has_bulk && !account.is_urgent { Head::BULK } else { 0 };
@@ -197,13 +191,16 @@ impl Credit {
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
         let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
-        let was_bulk = std::mem::replace(&mut grant.is_bulk, is_bulk) && crate::exp() >= 256;
+        let in_flight = head.owed.get() as usize;
+        // The shares count it from its next head on.
+        let shared = std::mem::replace(&mut grant.bulk_owed, is_bulk.then_some(in_flight));
+        let shared = shared.filter(|_| is_bulk);
         let sample = Sample {
-            in_flight: head.owed.get() as usize,
+            in_flight,
             completed,
             began: Moment(head.echo.get()),
             round_trip,
-            delay: if crate::exp() & 256 != 0 && is_bulk && was_bulk { shares.blame(delay, grant.owed) } else { delay },
+            delay: shared.map_or(delay, |owed| shares.blame(delay, owed)),
         };
         if head.has(Head::WAITING) {
             grant.patient_until = now + PATIENT_FOR;
@@ -215,21 +212,16 @@ impl Credit {
         } + 2 * lag;
         let even = part(shares.completed, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
-        let more = if is_pressed { sample.in_flight } else { 0 };
+        let more = if is_pressed { in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
         let is_patient = now < grant.patient_until || !has_live;
         let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
-        if crate::exp() & 128 != 0 && sample.in_flight > 0 {
-            println!("T {} {:p} size {} owed {} done {} rtt {} delay {} blamed {} lag {} bulk {is_bulk} live {has_live} most {}", now.0 / 1_000_000 % 100000, grant, grant.size() / 1000, sample.in_flight / 1000, grant.completed() / 1000, round_trip.as_millis(), delay.as_millis(), sample.delay.as_millis(), lag.as_millis(), grant.most / 1000);
-        }
         grant.control.follow(sample, aim, now);
-        grant.owed = sample.in_flight;
-        let over = if crate::exp() & 1024 != 0 { BULK_TARGET } else { target };
-        if crate::exp() & 512 != 0 && is_bulk && was_bulk && delay > over {
-            let lead = if crate::exp() & 2048 != 0 { (shares.bulk_completed as f64 / grant.completed().max(1) as f64).clamp(0.5, 1.0) } else { 1.0 };
-            grant.control.limit(BURST + (shares.bulk_credit * lead) as usize);
+        // A loader with all its writes under way does not fill its credit, so the control would cut only the others.
+        if shared.is_some() && delay > BULK_TARGET {
+            grant.control.limit(BURST + shares.bulk_owed as usize);
         }
-        let share = shares.completed.max(if is_bulk && was_bulk { shares.bulk_completed } else { 0 });
+        let share = shares.completed.max(shared.map_or(0, |_| shares.bulk_completed));
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
 }

@@ -43,14 +43,16 @@ fn a_long_round_trip_starves_no_loader() {
 /// One steward's thread is the narrowest part, and one of the four loaders is on its node.
 #[test]
 fn loaders_share_a_full_steward_evenly() {
-    for seed in 0..6 {
+    for seed in 0..3 {
         let tally = assert_passes(1, |_| {
-            let mut plan = Plan::with_links(Links::Full, Sizes { value_bytes: Some(400), ..loading(10_000, 2048) }, seed);
+            let sizes = Sizes { value_bytes: Some(400), ..loading(10_000, 2048) };
+            let mut plan = Plan::with_links(Links::Full, sizes, seed);
             (plan.setup.shards, plan.setup.policy) = (1, Policy::Static);
-            (plan.setup.first_buckets, plan.setup.work) = (8192, std::env::var("W").unwrap().parse::<u64>().unwrap() * MICRO);
+            (plan.setup.first_buckets, plan.setup.work) = (8192, 20 * MICRO);
             plan
         });
-        let (puts, loaded) = (tally.figures.of(Request::Put), tally.figures.loaded.values());
-        println!("R {} {} {} {}", loaded.clone().min().unwrap(), loaded.max().unwrap(), puts.completed, puts.refused);
+        let loaded = &tally.figures.loaded;
+        let (least, most) = (loaded.values().min().unwrap(), loaded.values().max().unwrap());
+        assert!(loaded.len() == 4 && *most < 2 * least, "seed {seed}: {loaded:?}");
     }
 }

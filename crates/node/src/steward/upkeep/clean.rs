@@ -254,14 +254,8 @@ impl Cleaner {
     fn end(&mut self, ctx: &mut Context, pass: Pass) {
         let (took, cleaning) = (ctx.now - pass.began, ctx.map.globals.cleaning);
         if pass.walks && self.effort.aim == Aim::Space {
-            let left = if crate::exp() & 2 != 0 { cleaning.longest_pass().saturating_sub(took) } else { REST.1 };
             self.rests_until =
-                ctx.now + (took * REST.0).min(cleaning.longest_pass() / 2).min(REST.1).min(left);
-        }
-        if crate::exp() & 64 != 0 {
-            use std::io::Write;
-            let line = format!("{} {} walks {} took {} walked {} lasts {} {}\n", std::process::id(), ctx.now.0 / 1_000_000, pass.walks, took.as_millis(), (self.walked - pass.began).as_millis(), cleaning.lasts_millis, self.effort.tell());
-            std::fs::OpenOptions::new().append(true).create(true).open("/tmp/passes").unwrap().write_all(line.as_bytes()).unwrap();
+                ctx.now + (took * REST.0).min(cleaning.longest_pass() / 2).min(REST.1);
         }
         self.ended = self.pass.take();
         self.repeat.reset();

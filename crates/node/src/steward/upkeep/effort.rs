@@ -18,8 +18,6 @@ use crate::steward::upkeep::under_way::UnderWay;
 /// What a page in memory counts for, and a record beside its bytes. The gentle rate is 20,000 pages, or 50,000 tiny records.
 const PAGE: u64 = GENTLE / 20_000;
 const RECORD: u64 = GENTLE / 50_000;
-/// Those rates are for walks that something waits for. Against a record, a page takes the thread so many times as long.
-const WALK_WEIGHT: u64 = 8;
 /// The end of a pass takes some round trips. They are taken off its time, up to this share of it. With more, a
 /// distant pool would get each pass as one burst, which clients' writes wait behind.
 const MOST_LAG: f64 = 1.0 / 3.0;
@@ -85,10 +83,6 @@ pub struct Effort {
     moving: u64,
     /// The work that all its records will be, by the inventory.
     expected: u64,
-    /// How many times its work a page counts for.
-    weight: u64,
-    /// The mean size of the records in the last pass that had any.
-    record_bytes: u64,
     pub aim: Aim,
     /// When it began, and the time that it has.
     began: Moment,
@@ -99,11 +93,6 @@ impl Effort {
     /// Begins a pass that is expected to move this many records and bytes.
     pub fn begin(&mut self, ctx: &Context, left: (u64, u64), aim: Aim) {
         (self.aim, self.began) = (aim, ctx.now);
-        if let Some(work) = self.moving.checked_div(self.records) {
-            self.record_bytes = work - RECORD;
-        }
-        // Records that have no list are counted only in bytes.
-        let left = if crate::exp() & 1 == 0 { left } else { (left.0.max(left.1.checked_div(self.record_bytes).unwrap_or(0)), left.1) };
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
         self.expect(left);
     }
@@ -117,12 +106,9 @@ impl Effort {
     ///
     /// Only the end of a walk shows what is to be moved, so a walk gets at most half of the time.
     pub fn review(&mut self, ctx: &mut Context, pages: Pages, under_way: u64) {
-        let is_routine = self.aim == Aim::Space && ctx.map.globals.space.has_room();
-        let weight = if is_routine && crate::exp() & 1 != 0 { WALK_WEIGHT << (crate::exp() >> 3 & 1) } else { 1 };
-        let unwalked = weight * pages.work(ctx);
-        let walk = unwalked + weight * self.walking;
-        let expected = self.expected.max(if unwalked > 0 { walk } else { 0 });
-        let left = unwalked + expected.saturating_sub(self.moving);
+        let walk = pages.work(ctx) + self.walking;
+        let expected = self.expected.max(if pages.work(ctx) > 0 { walk } else { 0 });
+        let left = pages.work(ctx) + expected.saturating_sub(self.moving);
         let (all, lag) = (walk + expected, self.under_way.lag());
         // One that has fallen behind catches up, at no more than four times the pace.
         let within = |time: Duration| {
@@ -132,10 +118,7 @@ impl Effort {
         };
         let cleaning = ctx.map.globals.cleaning;
         let walks = self.pages + pages.here + pages.away > 0;
-        self.given = if walks || is_routine && crate::exp() & 4 != 0 { cleaning.longest_pass() } else { cleaning.usual_pass() };
-        if walks && is_routine {
-            self.given *= 1 << (crate::exp() >> 12 & 3);
-        }
+        self.given = if walks { cleaning.longest_pass() } else { cleaning.usual_pass() };
         let needed = if self.aim == Aim::Survey { 0.0 } else { within(cleaning.longest_pass()) };
         let multiple = match (self.aim, ctx.map.globals.space.has_room()) {
             (Aim::Survey, true) => 1.0,
@@ -145,7 +128,6 @@ impl Effort {
         };
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
         let borrows = self.aim == Aim::Repair && ctx.now - ctx.callers_held > GIVE_WAY;
-        self.weight = weight;
         ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
@@ -158,10 +140,6 @@ impl Effort {
         let (lag, walked) = (self.under_way.lag(), walked.max(self.began));
         now - self.began > self.given + lag
             && now - walked > (walked - self.began).max(OVERDUE.0).max(lag * OVERDUE.1)
-    }
-
-    pub fn tell(&self) -> String {
-        format!("pages {} records {} aim {}", self.pages, self.records, self.aim as u8)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -182,7 +160,7 @@ impl Effort {
     pub fn page(&mut self, ctx: &mut Context, fetched: bool) {
         let work = Pages { here: u64::from(!fetched), away: u64::from(fetched) }.work(ctx);
         (self.pages, self.walking) = (self.pages + 1, self.walking + work);
-        ctx.background.spend(Class::Cleaning, self.weight * work, ctx.now);
+        ctx.background.spend(Class::Cleaning, work, ctx.now);
     }
 
     pub fn records(&mut self, ctx: &mut Context, count: usize, bytes: u32) {
