@@ -37,6 +37,8 @@ pub(super) struct Ceilings {
     records: BTreeMap<Incarnation, Record>,
     /// If most stewards have one, it is no fault of theirs, and the others will meet it too.
     usual: Option<f64>,
+    /// Some steward's refusals have lasted, and go on in this turn.
+    pub are_met: bool,
 }
 
 impl Ceilings {
@@ -54,6 +56,7 @@ impl Ceilings {
         // The few worst origins have no say, since they may be the ones at fault.
         refused.retain(|_, (witnesses, _)| witnesses.pow(2) > origins);
         self.records.retain(|id, _| board.view.map.members.contains_key(id));
+        self.are_met = false;
         for node in board.nodes.iter_mut().filter(|it| it.serving) {
             let (record, refused) =
                 (self.records.entry(node.id).or_default(), refused.get(&node.id));
@@ -62,6 +65,7 @@ impl Ceilings {
                 *share >= LASTING.1
             };
             node.is_refusing = lasts(&mut record.refusing, refused.is_some());
+            self.are_met |= node.is_refusing && refused.is_some();
             let is_held_back = lasts(&mut record.held_back, refused.is_some() && node.busy < FULL);
             match refused {
                 // A stall must not lower a ceiling that is known.

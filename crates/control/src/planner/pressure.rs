@@ -96,7 +96,7 @@ pub(super) struct Gauge {
     pub ceilings: Ceilings,
     /// The mean share of busy time, and the same with no regard to ceilings.
     pub busy: f64,
-    threads_busy: f64,
+    pub threads_busy: f64,
     /// Whether most of the load is with stewards whose readers are detached.
     is_heavy: bool,
     /// Whether there is enough traffic for pressure to mean anything.

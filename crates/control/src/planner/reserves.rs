@@ -124,7 +124,9 @@ impl Reserves {
             && carried > HELPED * self.carried;
         let is_telling = gauge.is_live || gauge.has_been_steady();
         let (count, least) = (stewards.len(), least_stewards(view));
-        if self.too_busy.lasted(too_busy && is_telling, FOR, view.awake) {
+        // An outage leaves ceilings too, which more stewards would not have raised.
+        let is_still_so = gauge.threads_busy > TOO_BUSY || gauge.ceilings.are_met;
+        if self.too_busy.lasted(too_busy && is_telling, FOR, view.awake) && is_still_so {
             (self.needed, self.too_busy) = ((count * 5).div_ceil(4), Streak::default());
             self.carried = if is_refusing { carried } else { 0.0 };
             self.regrets += u32::from(std::mem::take(&mut self.has_shrunk));

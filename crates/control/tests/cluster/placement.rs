@@ -205,6 +205,20 @@ fn refusals_that_soon_pass_move_nothing() {
     assert_eq!(cluster.status().moves, 0);
 }
 
+#[test]
+fn an_outage_of_the_pool_calls_no_reserves_once_it_is_over() {
+    for millis in [2500, 10_000] {
+        let mut cluster = read_directly(&roomy(), 0.1);
+        cluster.world.traffic.pool_serves = 0.01;
+        cluster.run(ms(millis));
+        let during = (stewards(&cluster).len(), cluster.status().moves);
+        cluster.world.traffic.pool_serves = 1.0;
+        cluster.run(ms(15_000));
+        let after = (stewards(&cluster).len(), cluster.status().moves);
+        assert_eq!(after, during, "after {millis} ms");
+    }
+}
+
 /// Runs at this demand for so many seconds, and returns the number of stewards.
 fn stewards_after(cluster: &mut Cluster, demand: f64, seconds: u64) -> usize {
     cluster.world.traffic.demand = demand;
