@@ -9,7 +9,7 @@ One password gave every client every right, and changing it took a restart. The 
 | A rule names a command that hotshard lacks | It is taken if Valkey has that command, and refuses the file otherwise. | Real files say `-flushall`. But ignoring every unknown name would let `-dell` leave `DEL` allowed. |
 | The file has no `default` | That user is off, or has the port's password. | Valkey would let anyone in with every right. |
 | `SCAN` | It leaves out keys that the user may not read. | Valkey lists them all, and keys often hold users' ids. |
-| `EXISTS`, `STRLEN`, `IFEQ` and the like | They need the right to read. | Valkey lets a user who may only write run them. |
+| `EXISTS`, `STRLEN`, `SISMEMBER`, `IFEQ` and the like | They need the right to read. | Valkey lets a user who may only write run them. |
 | `HGETEX` | It needs both rights. | Valkey lets a user who may only read a key change its fields' expiry with it. |
 | The empty key | `*` matches it in every rule. | In Valkey only `~*` does, and `%R~*` does not. |
 | Selectors | The file is refused. | Ignoring one would deny what the operator meant to allow, and a second user does the same job. |

@@ -13,11 +13,12 @@ const USERS: usize = 300;
 /// None is empty, since Valkey's `%R~*` leaves that key out though its `~*` does not.
 const KEYS: [&[u8]; 5] = [b"a", b"b", b"c", b"two words", b"\xff\0\r\n"];
 const KEY_RULES: &str = "~* %R~* %W~* ~a %R~a %W~a %R~[ab] %W~[bc] %RW~? %W~two* ~[^a]* resetkeys";
-const COMMAND_RULES: &str = "@all @read @write @string @hash @keyspace @fast @slow @dangerous \
+const COMMAND_RULES: &str = "@all @read @write @string @hash @set @keyspace @fast @slow @dangerous \
                              @connection @admin get set del hset incrby expire client client|list";
 const OTHER_FORMS: &[&str] = &["DBSIZE", "TOUCH key key*", "PING", "TIME", "INFO", "ROLE"];
 /// These need more rights to their key than in Valkey. See journal/design/redis/users.md.
-const STRICTER: &str = "exists touch strlen type hlen hexists hstrlen delifeq ifeq hgetex";
+const STRICTER: &str =
+    "exists touch strlen type hlen hexists hstrlen scard sismember delifeq ifeq hgetex";
 
 fn rules(rng: &mut Rng) -> Vec<String> {
     let mut pick = |rules: &str| rng.choice(Vec::from_iter(rules.split(' '))).unwrap().to_owned();
@@ -52,7 +53,8 @@ fn random_users_have_the_rights_that_valkey_gives_them() {
     assert!(theirs.send("ACL SAVE\r\n").reply().starts_with("+OK"));
     rig.cluster.signal(Role::Node, 0, Signal::HUP).unwrap();
 
-    let forms = [random::FORMS, random::FIELD_EXPIRY_FORMS, OTHER_FORMS].concat();
+    let forms =
+        [random::FORMS, random::FIELD_EXPIRY_FORMS, random::SET_FORMS, OTHER_FORMS].concat();
     let (mut allowed, mut refused) = (0, 0);
     for (user, rules) in users.iter().enumerate() {
         rig.until(|| ours.send(format!("AUTH {user} p\r\n")).reply().starts_with("+OK"));

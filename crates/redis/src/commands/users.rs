@@ -30,6 +30,8 @@ const BLIND: &[&str] = &[
     "hexpireat",
     "hpexpireat",
     "hpersist",
+    "sadd",
+    "srem",
 ];
 
 impl Context<'_> {
