@@ -21,7 +21,7 @@ Only the last was built. The others were ruled out on paper.
 There is one step: read some keys on both sides, and store those that differ. The first copy, the following, a restart and `--verify` all use it.
 A key takes four round trips for its type, length, value and fields' expiry, so it can change in between. That needs no transaction, because the change names the key again.
 
-Tracking says nothing when a key passes to another server. So each primary must keep its run id, its replication id and the same view of slots and epochs, or all keys are compared again.
+Tracking says nothing when a key passes to another server. So each primary must keep its run id, its replication id, its count of `SWAPDB` and the same view of slots and epochs, or all keys are compared again.
 That is crude: moving one slot costs a whole pass. Following only the slots that moved would need an argument for each of Valkey's two kinds of migration, and a failover would still need the pass.
 
 The tracking connection also subscribes to a channel. Valkey puts no limit on an ordinary client's output, so a paused `sync` would otherwise fill the source's memory.
@@ -29,7 +29,7 @@ The tracking connection also subscribes to a channel. Valkey puts no limit on an
 ## When the copy is whole
 
 The end needs a round trip on every tracking connection that began after the request to stop, all its keys settled, and a look at the layout after that.
-A source with keys that expire is never silent. So only a change that makes the two sides differ counts against the quiet second, and what expires within a second does not.
+A source with keys that expire is never silent. So only a change that makes the two sides differ counts against the quiet second, and what expires within a second does not. That second begins no earlier than the end of the pass.
 
 ## Keeping clients' writes safe
 

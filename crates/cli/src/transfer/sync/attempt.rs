@@ -11,7 +11,7 @@ use redis::ProtocolVersion;
 
 use super::POLL;
 use super::fetch::Fetcher;
-use super::layout::{Account, Layout};
+use super::layout::{Account, Layout, Life};
 use super::server::{Access, Setback};
 use super::target::{self, Import, Target};
 use super::tracker::{Changes, Tracker};
@@ -22,6 +22,7 @@ pub struct Attempt<'a> {
     pub layout: Layout,
     pub stores: &'a [Store],
     pub import: Option<&'a Import>,
+    pub deletes_first: bool,
     pub standings: &'a [Mutex<Standing>],
 }
 
@@ -73,7 +74,7 @@ impl Attempt<'_> {
                 };
                 scope.spawn(move || crew.end(track()));
                 scope.spawn(move || {
-                    let (&Self { access, ref layout, import, .. }, target) =
+                    let (&Self { access, ref layout, import, deletes_first, .. }, target) =
                         (self, Target::new(&self.stores[place % self.stores.len()]));
                     let worker = Worker {
                         access,
@@ -83,6 +84,7 @@ impl Attempt<'_> {
                         fetcher,
                         target,
                         import,
+                        deletes_first,
                         changes,
                         standing,
                     };
@@ -105,7 +107,7 @@ impl Attempt<'_> {
         crew.error.lock().take().map_or(Ok(()), Err)
     }
 
-    fn connect(&self, place: usize) -> Result<(Tracker, Fetcher, [Option<String>; 2])> {
+    fn connect(&self, place: usize) -> Result<(Tracker, Fetcher, Life)> {
         let address = &self.layout.primaries[place].address;
         let mut server = self.access.connect(address, ProtocolVersion::RESP2)?;
         let Account { layout, life, .. } = Account::of(&mut server, self.access)?;

@@ -6,11 +6,11 @@ use anyhow::Result;
 use hotshard_client::{Field, FieldsBuf, Kind, MAX_KEY, MAX_VALUE, UnixMillis};
 use redis::{Pipeline, cmd};
 
-use super::server::Server;
+use super::server::{Server, Setback};
 use super::value::Value;
 
 /// About the most that is asked for at once.
-const BATCH_BYTES: usize = 16 << 20;
+pub const BATCH_BYTES: usize = 16 << 20;
 /// What a field or a member is taken to need, before it is read.
 const PART_BYTES: usize = 128;
 const TOO_LONG: &str = "is longer than the 1 MiB that a value may have";
@@ -22,6 +22,12 @@ pub enum Found {
     Unfit(String),
 }
 
+impl Found {
+    pub fn value(&self) -> Option<&Value> {
+        if let Self::Value(value) = self { Some(value) } else { None }
+    }
+}
+
 pub struct Fetcher {
     pub server: Server,
     has_field_expiry: bool,
@@ -29,6 +35,11 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub fn new(mut server: Server) -> Result<Self> {
+        // Otherwise every key would seem to be in use, and the server would evict the wrong ones. Redis 7.0 refuses it.
+        match server.ask::<()>(cmd("CLIENT").arg(("NO-TOUCH", "ON"))) {
+            Err(error) if error.is::<Setback>() => return Err(error),
+            _ => {}
+        }
         let [known]: [redis::Value; 1] =
             server.ask(cmd("COMMAND").arg(("INFO", "HPEXPIRETIME")))?;
         Ok(Self { server, has_field_expiry: known != redis::Value::Nil })

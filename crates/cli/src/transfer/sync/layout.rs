@@ -30,11 +30,13 @@ pub struct Primary {
     tenure: (String, String),
 }
 
+/// It changes when a server restarts, takes another's data, or swaps its databases.
+pub type Life = [Option<String>; 3];
+
 /// What one server says of the source.
 pub struct Account {
     pub layout: Layout,
-    /// It changes when the server restarts, or takes another's data.
-    pub life: [Option<String>; 2],
+    pub life: Life,
     /// Other nodes, to ask if this one is gone.
     pub others: Vec<Address>,
 }
@@ -47,10 +49,15 @@ impl Layout {
 
 impl Account {
     pub fn of(server: &mut Server, access: &Access) -> Result<Self> {
-        let info: InfoDict = server
-            .ask(cmd("INFO").arg(["server", "replication", "cluster", "keyspace"].as_slice()))
-            .context("sync needs Valkey, or Redis 7 or later")?;
-        let life = ["run_id", "master_replid"].map(|name| info.get(name));
+        let sections = ["server", "replication", "cluster", "keyspace", "commandstats"];
+        let info: InfoDict = server.ask(cmd("INFO").arg(&sections)).map_err(|error| match error
+            .to_string()
+            .contains("syntax error")
+        {
+            true => error.context("sync needs Valkey, or Redis 7 or later"),
+            false => error,
+        })?;
+        let life = ["run_id", "master_replid", "cmdstat_swapdb"].map(|name| info.get(name));
         if let Some(other) = info.keys().find(|it| {
             it.strip_prefix("db").is_some_and(|nth| nth.parse::<u32>().is_ok_and(|it| it > 0))
         }) {

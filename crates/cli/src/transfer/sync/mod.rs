@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::Error;
+use hotshard_map::Space;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use redis::ProtocolVersion;
@@ -79,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
     let (start, stop, mut nodes) =
         (Instant::now(), Stop::on_signal()?, vec![args.source.from.clone()]);
     find_layout(&args.source, &mut nodes)?;
-    let guests = args.membership.join(None)?;
+    let guests = args.membership.join((!args.verify).then_some(0))?;
     let outset = Outset::note(&args.membership)?;
     outset.status.era.context(Error::DataLoss)?;
     let import =
@@ -94,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
             import: import.as_ref(),
             bar: &bar,
             looked: Instant::now(),
-            is_complete: false,
+            whole_since: None,
             ending: None,
         };
         let (mut standings, began) = (Vec::new(), Instant::now());
@@ -105,6 +106,7 @@ pub fn run(args: Args) -> Result<()> {
                 layout,
                 stores: &guests.0,
                 import: watch.import,
+                deletes_first: outset.status.space != Space::Ample,
                 standings: &standings,
             };
             attempt.run(|| watch.is_over(&standings))
@@ -116,7 +118,8 @@ pub fn run(args: Args) -> Result<()> {
         let why = error.downcast::<Setback>()?.0;
         watch.look()?;
         // An attempt that got somewhere ends a run of failures.
-        let earlier = failing.take().filter(|_| !watch.is_complete && began.elapsed() < PATIENCE);
+        let earlier =
+            failing.take().filter(|_| watch.whole_since.is_none() && began.elapsed() < PATIENCE);
         if earlier.as_ref().is_none_or(|it| it.1 != why) {
             note(format_args!(
                 "{why}. Changes may have been missed, so all keys will be compared again"
@@ -193,7 +196,8 @@ struct Watch<'a> {
     import: Option<&'a Import>,
     bar: &'a ProgressBar,
     looked: Instant,
-    is_complete: bool,
+    /// When every key had been compared.
+    whole_since: Option<Instant>,
     /// Since when it has been time to end.
     ending: Option<Instant>,
 }
@@ -213,7 +217,7 @@ impl Watch<'_> {
         }
         let (follows, is_stopped) = (self.args.follow, self.stop.is_requested());
         ensure!(follows || !is_stopped, "interrupted");
-        if follows && is_stopped && self.ending.is_none() && !self.is_complete {
+        if follows && is_stopped && self.ending.is_none() && self.whole_since.is_none() {
             note(
                 "the copy is not yet whole, so it goes on until it is. Press Ctrl-C again to give up",
             );
@@ -225,8 +229,8 @@ impl Watch<'_> {
             return Ok(false);
         };
         let changed_at = standings.iter().map(|it| it.lock().changed_at).max().flatten();
-        if !std::mem::replace(&mut self.is_complete, true) {
-            self.ending = None;
+        if self.whole_since.is_none() {
+            (self.whole_since, self.ending) = (Some(Instant::now()), None);
             if follows && !is_stopped {
                 self.bar.suspend(|| note("all keys are copied, and changes are being followed"));
             }
@@ -235,7 +239,8 @@ impl Watch<'_> {
             return Ok(false);
         }
         let ending = *self.ending.get_or_insert_with(Instant::now);
-        let is_quiet = changed_at.is_none_or(|at| at + QUIET <= complete_at);
+        // The pass may have copied a change before it was told of, or be shorter than a writer's pauses.
+        let is_quiet = changed_at.max(self.whole_since).is_some_and(|at| at + QUIET <= complete_at);
         let is_late = complete_at >= ending + LAST_CHANGES + QUIET;
         if self.args.verify {
             // Another sync may be about to mend what differs.

@@ -9,12 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hotshard_client::{MAX_KEY, UnixMillis};
+use hotshard_client::{MAX_KEY, MAX_KEYS, UnixMillis};
+use indexmap::IndexSet;
 use parking_lot::Mutex;
 use redis::cmd;
 
-use super::fetch::{Fetcher, Found};
-use super::layout::{Account, Layout, SKEW_MILLIS, check_clock};
+use super::fetch::{BATCH_BYTES, Fetcher, Found};
+use super::layout::{Account, Layout, Life, SKEW_MILLIS, check_clock};
 use super::server::Access;
 use super::target::{Import, Target};
 use super::tracker::Changes;
@@ -22,7 +23,11 @@ use super::value::agree;
 use crate::files::{self, quoted};
 use crate::output::note;
 
+/// The source is asked for this many keys at once.
 pub const BATCH_KEYS: usize = 2000;
+/// A step takes several batches, since most of the time for one would go to waiting for hotshard's round trips.
+/// These fit in one request, though a page can have a few more keys than it was asked for.
+const SCAN_PAGES: usize = MAX_KEYS / BATCH_KEYS - 1;
 /// Of the keys that differ, one primary's worker knows this many by name.
 const MOST_NAMED: usize = 100_000;
 /// The layout is looked at no more often than this.
@@ -49,11 +54,13 @@ pub struct Worker<'a> {
     pub access: &'a Access,
     pub layout: &'a Layout,
     pub place: usize,
-    pub life: [Option<String>; 2],
+    pub life: Life,
     pub fetcher: Fetcher,
     pub target: Target<'a>,
     /// Without one it only compares.
     pub import: Option<&'a Import>,
+    /// It stores nothing until it has deleted the keys that the source lacks.
+    pub deletes_first: bool,
     pub changes: &'a Mutex<Changes>,
     pub standing: &'a Mutex<Standing>,
 }
@@ -64,20 +71,29 @@ impl Worker<'_> {
         let (mut cursor, mut listed, mut checked) = (Some(0), Some(listed), Instant::now());
         while goes_on() {
             let Changes { keys, last, until, .. } = self.changes.lock().take();
-            let keys = Vec::from_iter(keys);
+            let mut keys = Vec::from_iter(keys);
+            // The scan will then come to every key that the source has.
+            let only_deletes = self.deletes_first && listed.is_some();
+            if only_deletes {
+                keys = self.fetcher.absent(keys)?;
+            }
             if self.settle(&keys)? {
                 self.standing.lock().changed_at = last;
             }
             // A busy source must not starve the passes.
-            for _ in 0..=keys.len() / BATCH_KEYS {
-                cursor = cursor.map(|it| self.scan(it)).transpose()?.flatten();
+            for nth in 0..=keys.len() / BATCH_KEYS {
+                if !only_deletes && nth % SCAN_PAGES == 0 {
+                    cursor = cursor.map(|it| self.scan(it)).transpose()?.flatten();
+                }
                 match listed.as_ref().map(Receiver::try_recv) {
                     Some(Ok(keys)) => {
                         let absent = self.fetcher.absent(keys)?;
                         self.settle(&absent)?;
                     }
                     Some(Err(TryRecvError::Disconnected)) => listed = None,
-                    Some(Err(_)) if cursor.is_none() => thread::sleep(Duration::from_millis(1)),
+                    Some(Err(_)) if cursor.is_none() || only_deletes => {
+                        thread::sleep(Duration::from_millis(1));
+                    }
                     _ => {}
                 }
             }
@@ -103,18 +119,29 @@ impl Worker<'_> {
         let server = &mut self.fetcher.server;
         let Account { layout, life, .. } = Account::of(server, self.access)?;
         if (&layout, &life) != (self.layout, &self.life) {
-            return Err(server.setback("has seen a failover, or slots that moved"));
+            return Err(
+                server.setback("has seen a failover, a move of slots or a swap of databases")
+            );
         }
         check_clock(server)
     }
 
-    /// Settles one page of the primary's keys, and gives the cursor of the next.
-    fn scan(&mut self, cursor: u64) -> Result<Option<u64>> {
-        let (next, keys): (u64, Vec<Vec<u8>>) =
-            self.fetcher.server.ask(cmd("SCAN").arg((cursor, "COUNT", BATCH_KEYS)))?;
-        self.settle(&keys)?;
+    /// Settles some pages of the primary's keys, and gives the cursor of the next.
+    fn scan(&mut self, mut cursor: u64) -> Result<Option<u64>> {
+        // A key must not come twice in a step, where two writes of it would have no order.
+        let mut keys = IndexSet::<Vec<u8>>::new();
+        for _ in 0..SCAN_PAGES {
+            let page: Vec<Vec<u8>>;
+            (cursor, page) =
+                self.fetcher.server.ask(cmd("SCAN").arg((cursor, "COUNT", BATCH_KEYS)))?;
+            keys.extend(page);
+            if cursor == 0 {
+                break;
+            }
+        }
         self.standing.lock().listed += keys.len() as u64;
-        Ok(Some(next).filter(|it| *it != 0))
+        self.settle(&Vec::from_iter(keys))?;
+        Ok(Some(cursor).filter(|it| *it != 0))
     }
 
     /// Says whether any of the keys differed by more than what is about to expire.
@@ -125,10 +152,16 @@ impl Worker<'_> {
         );
         let (mut rest, mut differed) = (&own[..], false);
         while !rest.is_empty() {
-            let found = self.fetcher.fetch(&rest[..rest.len().min(BATCH_KEYS)])?;
-            let batch;
-            (batch, rest) = rest.split_at(found.len());
-            differed |= self.settle_found(batch, &found)?;
+            let (step, mut found, mut bytes) = (&rest[..rest.len().min(MAX_KEYS)], Vec::new(), 0);
+            while let Some(batch) = step[found.len()..].chunks(BATCH_KEYS).next()
+                && bytes < BATCH_BYTES
+            {
+                let more = self.fetcher.fetch(batch)?;
+                bytes += more.iter().flat_map(Found::value).map(|it| it.bytes.len()).sum::<usize>();
+                found.extend(more);
+            }
+            differed |= self.settle_found(&rest[..found.len()], &found)?;
+            rest = &rest[found.len()..];
         }
         Ok(differed)
     }
@@ -141,7 +174,7 @@ impl Worker<'_> {
             (UnixMillis(files::now().0 + SKEW_MILLIS), false, Vec::new());
         let mut standing = self.standing.lock();
         for (nth, (key, found)) in storable().enumerate() {
-            let value = if let Found::Value(value) = found { Some(value) } else { None };
+            let value = found.value();
             let sides = [value.map(|it| it.content()), held.content(nth)?];
             let differs = !agree(sides, horizon);
             differed |= differs;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use hotshard_cluster::Signal;
 use redis::Commands;
@@ -156,4 +157,56 @@ fn changes_that_nobody_told_of_are_found_and_a_moving_source_is_no_success() {
     });
     source.process.signal(Signal::KILL);
     source.sync(&rig, "--follow").ends(&rig, false, "cannot be read");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_short_copy_waits_for_a_quiet_second() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let ours = &mut rig.redis(0);
+    let began = Instant::now();
+    tell(&mut source.connect(), "SET budget 100");
+    source.sync(&rig, "").ends(&rig, true, "the same 1 keys");
+    assert!(began.elapsed() >= Duration::from_secs(1), "a slow writer would have gone unnoticed");
+    assert_eq!(ours.get("budget"), Ok(100));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_swap_of_databases_has_all_keys_compared_again() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    // No key is named, and a key that was read in between would have seemed to be gone.
+    tell(&mut source.connect(), "SWAPDB 0 1; SWAPDB 0 1");
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "all keys will be compared again");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn copying_does_not_change_what_the_source_would_evict() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "--maxmemory-policy allkeys-lfu --lfu-decay-time 0");
+    let theirs = &mut source.connect();
+    tell(theirs, "SET string 1; HSET hash a 1; SADD set a");
+    let mut uses =
+        || ["string", "hash", "set"].map(|key| ask::<u8>(theirs, &format!("OBJECT FREQ {key}")));
+    let before = uses();
+    source.sync(&rig, "").ends(&rig, true, "the same 3 keys");
+    assert_eq!(uses(), before);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_copy_that_filled_the_pool_goes_on_once_the_source_is_smaller() {
+    let rig = Rig::with(|spec, _| spec.memory = 128 << 20);
+    let source = Valkey::start(&rig, "--enable-debug-command yes");
+    let theirs = &mut source.connect();
+    tell(theirs, "DEBUG POPULATE 2000 old 100000");
+    source.sync(&rig, "").ends(&rig, false, "the pool is full");
+    tell(theirs, "FLUSHALL; DEBUG POPULATE 300 new 100000");
+    source.sync(&rig, "").ends(&rig, true, "the same 300 keys");
 }
