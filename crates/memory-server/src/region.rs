@@ -1,5 +1,7 @@
 //! The region and the verbs that act on it, with no sockets.
 
+use std::thread;
+
 use hotshard_wire::frame::{self, MAX_BODY};
 use hotshard_wire::prefetch::{prefetch_at, prefetch_span};
 use hotshard_wire::region::{CLOCK, FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS, REFUSAL_BYTES};
@@ -17,6 +19,9 @@ const SMALLEST_PAGE: usize = 4 << 10;
 /// A page costs the kernel 8 bytes of page table.
 const PAGE_TABLE_SHARE: u64 = SMALLEST_PAGE as u64 / 8;
 const TAKEN_AT_ONCE: usize = 8 << 20;
+/// A region gets a thread to take its memory for so many bytes, up to this many threads.
+const FOR_TAKER: u64 = 1 << 30;
+const MOST_TAKERS: usize = 16;
 /// What must be left beside the region, for the connections' buffers.
 const SPARE: u64 = 32 << 20;
 
@@ -61,6 +66,17 @@ pub enum Refusal {
     ReplyTooLong,
 }
 
+/// Touches each page of fresh memory, with a thread for each part.
+fn touch(step: &mut [u8]) {
+    let (own, others) = step.split_at_mut(TAKEN_AT_ONCE.min(step.len()));
+    thread::scope(|scope| {
+        for part in others.chunks_mut(TAKEN_AT_ONCE) {
+            scope.spawn(|| touch(part));
+        }
+        own.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0);
+    });
+}
+
 impl Region {
     /// A region of zeros. Its pages are taken as they are first touched.
     pub fn new(bytes: u64) -> Result<Self, Error> {
@@ -82,19 +98,21 @@ impl Region {
     }
 
     /// Touching a page that does not fit gets some process killed. So the room is checked before
-    /// each step, since other processes may be starting too.
+    /// each step, since other processes may be starting too. One core takes only 300 MB a second on some hosts, so several share a step.
     fn take_memory(&mut self) -> Result<(), Error> {
         let (limits, bytes) = (Limits::find(), self.bytes.len() as u64);
         tracing::info!(bytes, "taking the region's memory; a large one takes some time");
-        let mut taken = 0;
-        for step in self.bytes.chunks_mut(TAKEN_AT_ONCE) {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let (threads, mut taken) =
+            (cores.min(MOST_TAKERS).min(bytes.div_ceil(FOR_TAKER) as usize), 0);
+        for step in self.bytes.chunks_mut(threads * TAKEN_AT_ONCE) {
             let spare = SPARE + (bytes - taken) / PAGE_TABLE_SHARE;
             let too_small = |room: &Room| room.bytes < (bytes - taken).saturating_add(spare);
             if let Some(mut room) = limits.room().filter(too_small) {
                 room.bytes += taken;
                 return Err(Error::DoesNotFit { bytes, spare, room });
             }
-            step.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0);
+            touch(step);
             taken += step.len() as u64;
         }
         Ok(())
