@@ -30,7 +30,7 @@ impl Load {
         self.worked += end - start;
         let span = Some(end - self.since).filter(|span| *span >= SPAN_NANOS)?;
         let waited = self.waited();
-        let wanted = self.worked + WEIGHT_OF_WAITS * waited;
+        let wanted = self.worked + u64::from(hotshard_wire::trial::or(b'w', WEIGHT_OF_WAITS as u32)) * waited;
         self.waiting += (waited as f32 / span as f32 - self.waiting) / CROWDED.1;
         (self.since, self.worked) = (end, 0);
         Some(FULL_LOAD.min(wanted / (span / FULL_LOAD)))

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use hotshard_wire::trial;
+
 /// The least period is the first of these, and the second for each link that a round uses. An exchange of
 /// frames takes about 15 µs of the two ends' time together, and a round's wake-ups twice that. So rounds take about a third
 /// of a core for each node at any cluster size.
@@ -79,9 +81,9 @@ impl Period {
 
     /// Takes in the load on the busier end of one link, as a share of its time.
     pub fn note_load(&mut self, load: f32) {
-        let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
+        let wanted = trial::or(b'i', 10) as f32 / 100.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
-        let fullest = if load < OVERLOAD.0 { 1.0 } else { OVERLOAD.1 };
+        let fullest = if load < OVERLOAD.0 { 1.0 } else { trial::or(b'o', 100 * OVERLOAD.1 as u32) as f32 / 100.0 };
         let lacking = if self.fullness() < fullest { lacking } else { lacking.min(-IDLE.0) };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
@@ -95,7 +97,8 @@ impl Period {
         if !self.is_fixed {
             let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);
-            let ceiling = least(self.links.max(self.most_links as f32)) * CEILING;
+            let ceiling = trial::micros(b'c').unwrap_or(least(self.links.max(self.most_links as f32)) * CEILING);
+            let (floor, ceiling) = trial::micros(b'p').map_or((floor, ceiling), |it| (it, it));
             self.length = length.max(floor).min(ceiling).max(self.floor).min(LONGEST_PERIOD);
         }
     }

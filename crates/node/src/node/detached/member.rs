@@ -111,7 +111,7 @@ impl Node {
         let changes = writes_served + relocations + expirations + repaired_bytes / BYTES_FOR_CHANGE;
         let (before, rate) = &mut lender.changes;
         rate.count(changes - std::mem::replace(before, changes), ctx.now);
-        let least = ctx.config.tuning.least_changes();
+        let least = match hotshard_wire::trial::knob(b'd') { 0 => ctx.config.tuning.least_changes(), n => u64::from(n - 1) };
         let least = match lender.state {
             State::Detached => least / 2,
             _ if lender.is_crowded && least > 0 => u64::MAX,
@@ -131,6 +131,7 @@ impl Node {
             self.fail_broken();
         } else if lender.state == State::Attached {
             lender.state = State::Detached;
+            hotshard_wire::trial::add(5, 1);
             lender.standing.reset();
             let me = Peer { seat: ctx.seat, incarnation: ctx.me };
             let spills = self.reader.exchange_spills(Default::default());
