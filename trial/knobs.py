@@ -77,7 +77,7 @@ for setting in settings:
     count = lambda name: mean(lambda r: r["nodes"]["counters"][name] / r["seconds"] / 1e3)
     digits = 1 + (own[0][0]["p50_ms"] < 2)
     line = [setting, column("p50_ms", digits), column("p99_ms", digits), f"u{mean(lambda r: r['update_p50_ms']):.0f}/" + column("update_p99_ms", digits - 1),
-        "c" + "+".join(f"{mean(lambda r: r['cpu']['by_kind'].get(k, 0)):.1f}" for k in ("generators", "memory_servers", "coordinators")),
+        "c" + "+".join(f"{mean(lambda r: r['cpu']['by_kind'].get(k, 0)):.1f}" for k in ("nodes", "memory_servers", "coordinators")),
         f"f{count('pool_frames'):.0f}+{count('peer_frames'):.0f} L{100 * mean(lambda r: r['nodes']['long_batch_share']):.1f}/{100 * mean(lambda r: r['nodes']['watermark_wait_share']):.1f}",
         "st" + ",".join(str(it[2]) for it in own)]
     bad = sum(it[0]["failed_auctions"] + it[0]["failed_updates"] for it in own), sum(it[0]["wrong_answers"] for it in own)
