@@ -90,4 +90,14 @@ for setting in settings:
             f"t{all[2] / max(all[0], 1):.1f} sw{all[-1] / max(all[0], 1):.1f} so{100 * all[4] / max(all[3], 1):.0f} D{all[5]}", "|", steps(nodes, 0.98, 0.998)]
         if setting.endswith(":"): line += ["| mid", steps(nodes, 0.3, 0.7)]
     print(*line, flush=True)
+    if "z=1" in setting:
+        bins = [all[1100 + 11 * b:1111 + 11 * b] for b in range(48)]
+        total, before, groups = sum(sum(it[2:]) for it in bins), 0, {}
+        for it in bins:
+            groups.setdefault(sum((before + sum(it[2:]) / 2) / total > edge for edge in (0.3, 0.6, 0.85, 0.95)), []).append(it)
+            before += sum(it[2:])
+        print("  share/wall: caller read finish round peers steward tick rest end")
+        for it in groups.values():
+            n, wall, *phases = map(sum, zip(*it))
+            if n: print(f"  {100 * sum(phases) / total:.0f}%/{wall / n / 1e3:.0f}:", *(f"{v / n / 1e3:.0f}" for v in phases))
 shutil.rmtree(folder)
