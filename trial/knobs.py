@@ -46,7 +46,7 @@ def tallies():
     return all, steal
 settings = settings.split()
 plan = [it for _ in range(int(times)) for it in random.sample(settings, len(settings))]
-plan = [plan[0].split(":")[0] + ":n=0", *plan]
+plan = [plan[0].split(":")[0] + ":s=0", *plan]
 out = open(folder + "/report", "w")
 flags = ["--rates", ",".join(it.split(":")[0] for it in plan) + ",1000"]
 bench = subprocess.Popen([*command, *flags, "--json", "--dir", folder + "/logs"], stdout=out, stderr=subprocess.PIPE, text=True, env={**os.environ, "KNOBS": folder + "/knobs"})
@@ -88,7 +88,7 @@ for setting in settings:
         all = [sum(col) for col in zip(*nodes)]
         line += ["P" + spread(lambda it: it[1] / max(it[0], 1) / 1e6, digits), "w" + spread(lambda it: 100 * it[-2] / it[-4], 0),
             f"t{all[2] / max(all[0], 1):.1f} sw{all[-1] / max(all[0], 1):.1f} so{100 * all[4] / max(all[3], 1):.0f} D{all[5]}", "|", steps(nodes, 0.98, 0.998)]
-        if setting.endswith(":"): line += ["| mid", steps(nodes, 0.3, 0.7)]
+        line += ["| mid", steps(nodes, 0.3, 0.7)]
     print(*line, flush=True)
     if "z=1" in setting:
         bins = [all[1100 + 11 * b:1111 + 11 * b] for b in range(48)]

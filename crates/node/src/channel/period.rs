@@ -81,11 +81,11 @@ impl Period {
 
     /// Takes in the load on the busier end of one link, as a share of its time.
     pub fn note_load(&mut self, load: f32) {
-        let wanted = trial::or(b'i', 10) as f32 / 100.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
+        let wanted = trial::or(b'i', 10) as f32 / 100.0 + trial::micros(b'n').unwrap_or(IDLE.1).div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
-        let fullest = if load < OVERLOAD.0 { 1.0 } else { trial::or(b'o', 100 * OVERLOAD.1 as u32) as f32 / 100.0 };
+        let fullest = if load < OVERLOAD.0 { 1.0 } else { trial::or(b'o', 200) as f32 / 100.0 };
         let lacking = if self.fullness() < fullest { lacking } else { lacking.min(-IDLE.0) };
-        self.set(self.length.mul_f32(1.0 + lacking * GAIN));
+        self.set(self.length.mul_f32(1.0 + lacking * GAIN / trial::or(b'q', 1) as f32));
     }
 
     pub fn keep_over(&mut self, floor: Duration) {

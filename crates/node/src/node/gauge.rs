@@ -34,7 +34,7 @@ impl Gauge {
 
     pub fn heard(&self, ctx: &mut Context, word: &[u8]) {
         let load = word_at(word).max(self.own) as f32 / region::FULL_LOAD as f32;
-        ctx.scheduler.period.note_load(load);
+        ctx.scheduler.period.note_load(if hotshard_wire::trial::on(b'y') { word_at(word) as f32 / 1000.0 } else { load });
         ctx.background.note_load(load.into());
     }
 }
