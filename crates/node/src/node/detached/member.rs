@@ -8,6 +8,7 @@ use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
 use hotshard_map::{Counters, HotKey};
 
+use super::hold::Hold;
 use super::{ForMember, ForReader, LENT, Progress, Standing, is_lent};
 use crate::channel::session::Peer;
 use crate::node::Node;
@@ -17,8 +18,6 @@ use crate::{Done, Job, Ticket};
 
 /// Repair takes as long to copy this much as a change takes.
 const BYTES_FOR_CHANGE: u64 = 4 << 10;
-/// The reader stays detached for this long after the load last called for it. Its copies do not move with it.
-const HOLD: Duration = Duration::from_secs(3);
 /// How often it is told the leases. Each is renewed when a small part of it has passed.
 const STANDING: Duration = Duration::from_millis(20);
 /// Lookups wait for at most this long for the links that are made anew when the reader moves.
@@ -41,7 +40,7 @@ pub struct Lender {
     state: State,
     pub(super) changed_links: Moment,
     changes: (u64, Rate),
-    wanted_until: Moment,
+    hold: Hold,
     standing: Every,
     told_lease: Moment,
     /// The reader's last, whose counters have been added to the node's.
@@ -118,14 +117,14 @@ impl Node {
             _ => least,
         };
         if rate.per_second() >= least && steward.spare.looks_up(ctx.now) {
-            lender.wanted_until = ctx.now + HOLD;
+            lender.hold.renew(ctx.now);
         }
         // A hand-over only adds to the member's work.
         let may_detach = match lender.state {
             State::Detached => self.departure.takes_jobs(),
             _ => self.departure.stage == Stage::Staying,
         };
-        let is_wanted = ctx.now < lender.wanted_until && may_detach && self.life.has_met_pool;
+        let is_wanted = lender.hold.lasts(ctx.now) && may_detach && self.life.has_met_pool;
         if !is_wanted {
             self.attach_reader();
             self.fail_broken();

@@ -10,6 +10,7 @@
 //! map before it confirms it, and the driver delivers notes before any frame that was read after they were posted.
 
 mod carry;
+mod hold;
 mod member;
 mod reader;
 
