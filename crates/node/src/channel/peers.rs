@@ -336,15 +336,22 @@ impl Peers {
         }
     }
 
-    /// Sends every frame that is due to another member.
-    pub fn send_due(&mut self, terms: Terms, counters: &mut Counters, io: &mut impl Io) -> Outlook {
+    /// Sends the frames that are due to other members, while it `has_time`.
+    pub fn send_due(
+        &mut self,
+        (terms, has_time): (Terms, impl Fn() -> bool),
+        counters: &mut Counters,
+        io: &mut impl Io,
+    ) -> Outlook {
         for seat in self.touched.drain(..) {
             let session = self.by_seat[seat.index()].as_mut();
             self.agenda.set(seat.index(), session.as_deref().map_or(Times::NONE, times_on_link));
             session.into_iter().for_each(|session| session.is_touched = false);
         }
         let first = self.me.seat.index();
-        while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now) {
+        while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now)
+            && has_time()
+        {
             let session = self.by_seat[seat].as_mut().expect("only sessions are on the agenda");
             let (peer, link, via) = (session.peer, session.dial.open(), session.detour.via);
             let mut around = session.earlier_for_relay();

@@ -12,8 +12,6 @@ use std::time::Duration;
 const LEAST: (Duration, Duration) = (Duration::from_micros(100), Duration::from_micros(40));
 /// With this many keys for each link, frames are a small part of the work, and a longer period would relieve nobody.
 const FULL: f32 = 64.0;
-/// At this load an end is about to fall behind, and even a small saving counts. Frames may then be so many times as full.
-const OVERLOAD: (f32, f32) = (0.97, 2.0);
 /// Rounds of batches are further apart by up to this much, the emptier their frames are. That is a tenth of the 2 ms
 /// that a lookup may take, and leaves the CPU to the node's callers while the load is light.
 const FOR_EMPTY_FRAMES: Duration = Duration::from_micros(200);
@@ -81,8 +79,7 @@ impl Period {
     pub fn note_load(&mut self, load: f32) {
         let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
-        let fullest = if load < OVERLOAD.0 { 1.0 } else { OVERLOAD.1 };
-        let lacking = if self.fullness() < fullest { lacking } else { lacking.min(-IDLE.0) };
+        let lacking = if self.fullness() < 1.0 { lacking } else { lacking.min(-IDLE.0) };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
 
@@ -161,7 +158,7 @@ mod tests {
         let period = |members, rate| settle(&mut among(members, true), (2, rate), |_| 1.0);
         assert_eq!([period(4, 1e3), period(40, 1e3), period(128, 1e3)], [780, 5000, 5000]);
         let full = [0.95, 1.0].map(|load| settle(&mut among(40, true), (2, 100e3), |_| load));
-        assert!((1150..1400).contains(&full[0]) && (2300..2800).contains(&full[1]), "{full:?}");
+        assert!(full.iter().all(|it| (1150..1400).contains(it)), "{full:?}");
     }
 
     #[test]
