@@ -19,9 +19,8 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         let counts = |kind| matches!(kind, Kind::Segment | Kind::Tables);
         state.census.count(|kind, homes| counts(kind) && wanted(homes, map))
     };
-    let mut node_list = nodes(view, leader);
     // A ledger serves no requests, so it does not count as a node.
-    node_list.retain(|node| {
+    let (node_list, ledger_list): (Vec<_>, _) = nodes(view, leader).into_iter().partition(|node| {
         map.members[&node.incarnation].applicant.index_budget > 0
             || map.feed.ledgers.values().all(|ledger| ledger.node != node.incarnation)
     });
@@ -75,6 +74,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         pool_bytes: up().map(|server| server.region_bytes).sum(),
         pool_used_bytes: up().map(|server| server.used_bytes).sum(),
         live_bytes: leader.and(view.stock.live_bytes()),
+        keys: leader.and_then(|leader| keys(view, leader)),
         room_after_loss_bytes: leader
             .filter(|_| state.formed())
             .and_then(|leader| leader.cleaner.room_after_loss(view)),
@@ -89,6 +89,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             matches!(racks[..], [one, other] if one == other)
         }),
         node_list,
+        ledger_list,
         server_list,
         healthy: false,
         problems: Vec::new(),
@@ -179,6 +180,13 @@ fn servers(view: View, leader: Option<&Leader>) -> Vec<ServerStatus> {
 }
 
 /// Each node reports its own callers' requests, so a key's rate is the sum.
+fn keys(view: View, leader: &Leader) -> Option<u64> {
+    let counts = leader.reports.fresh(view.awake).map(|(_, heard)| heard.report.counted);
+    let (shards, keys) =
+        counts.fold((0, 0), |sum, (shards, keys)| (sum.0 + u64::from(shards), sum.1 + keys));
+    (keys * view.map.shards.len() as u64).checked_div(shards)
+}
+
 fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
     let mut sums = BTreeMap::new();
     for hot in leader.reports.fresh(view.awake).flat_map(|(_, heard)| &heard.report.hot_keys) {

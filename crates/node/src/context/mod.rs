@@ -95,8 +95,12 @@ pub struct Context {
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
+    /// See [`hotshard_map::Report::refused`].
+    pub refused: FxHashMap<Incarnation, u32>,
     pub scheduler: Scheduler,
     pub background: Budget,
+    /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
+    pub callers_held: Moment,
     /// The steward has had nothing left over at some time since the last round.
     pub has_caught_up: bool,
     /// The earliest time that any part asked for in this poll.
@@ -120,6 +124,7 @@ impl Context {
             now: Moment::default(),
             missed: MissedTime::default(),
             last_pool_round: Moment::default(),
+            callers_held: Moment::default(),
             gathering: Duration::ZERO,
             pool_is_due: false,
             wall: NotAhead::default(),
@@ -147,6 +152,7 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
+            refused: FxHashMap::default(),
             background: Budget::default(),
             has_caught_up: false,
             wake: Moment::NEVER,
