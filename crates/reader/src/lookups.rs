@@ -73,6 +73,7 @@ pub struct Contents {
     /// How much of `bytes` the node's core has asked for.
     claimed: usize,
     last_key_length: usize,
+    pub trace: [u32; 7],
     /// A bit for each of the first keys, if a copy answered it.
     copied: u64,
     allowance: Option<Allowance>,
@@ -88,7 +89,7 @@ pub struct Contents {
 }
 
 // With one key in a batch, these are most of what crosses between cores.
-const _: () = assert!(size_of::<Contents>() <= 3 * 64);
+const _: () = assert!(size_of::<Contents>() <= 5 * 64);
 
 /// What most batches do without.
 #[derive(Clone, Debug, Default)]

@@ -101,6 +101,7 @@ impl Period {
             let links = self.links.max(self.side_links);
             let ceiling =
                 least(links) * CEILING.0 + CEILING.1 * (links * self.sharers).round() as u32;
+            let ceiling = hotshard_wire::trial::micros(b'c').unwrap_or(ceiling);
             self.length = length.max(floor).min(ceiling).max(self.floor).min(LONGEST_PERIOD);
         }
     }

@@ -83,6 +83,7 @@ struct Loop<'a, T> {
     target: &'a mut T,
     plan: &'a Plan,
     start: Instant,
+    boot: u64,
     judge: &'a mut Judge,
     ticks: Ticks,
     flights: Ring<Flight>,
@@ -102,6 +103,7 @@ impl<'a> Run<'a> {
             target,
             plan,
             start,
+            boot: 0,
             judge,
             ticks: Ticks::new(ended),
             flights: Ring::default(),
@@ -127,6 +129,7 @@ impl<T: Target> Loop<'_, T> {
         let mut ended = Vec::new();
         std::thread::sleep(self.start - Instant::now());
         let (mut last_turn, mut now) = (0, self.now());
+        self.boot = hotshard_link::clock::boot_nanos() - now;
         while tape.next_at() < end
             || now < end
             || (!self.flights.is_empty() && now < end + DRAIN_NANOS)
@@ -272,6 +275,12 @@ impl<T: Target> Loop<'_, T> {
             (Cargo::Auction(asked), Done::Lookups(mut lookups)) => {
                 let is_hot = |pick: Pick| u64::from(pick.hot & (pick.key.kind == Kind::Feature));
                 let (mut answered, mut hot) = (0, 0);
+                let t = lookups.trace;
+                if at >= u64::from(self.plan.measured.start) * Ticks::NANOS && t[4] != 0 {
+                    let gap = |a: u32, b: u32| (b.wrapping_sub(a) as i32).max(0) as u64;
+                    let (began, ended) = ((self.boot + at) as u32, (self.boot + now) as u32);
+                    hotshard_wire::trial::auction(now - at, [gap(began, t[0]), gap(t[0], t[1]), gap(t[1], t[2]), gap(t[2], t[3]), gap(t[3], t[4]), gap(t[4], ended), t[5].into(), t[6].into()]);
+                }
                 for (index, &(pick, floor)) in asked.iter().enumerate() {
                     let verdict = self.judge.read(pick.key, floor, lookups.content(index));
                     answered += usize::from(self.enter(pick, verdict, at, None));
