@@ -6,6 +6,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
+use hotshard_map::Space;
 
 use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
@@ -60,12 +61,10 @@ impl Log {
     fn follow_round_trip(&mut self, ctx: &Context, completed: usize, began: Moment) {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
-        let target = TARGET + ctx.gathering + 2 * ctx.lag;
-        self.window.follow(
-            sample,
-            Aim { target, burst: long_batch(&ctx.map), ..Aim::default() },
-            ctx.now,
-        );
+        let (target, burst) = (TARGET + ctx.gathering + 2 * ctx.lag, long_batch(&ctx.map));
+        // While the pool is tight, all puts wait for relocations.
+        let is_patient = ctx.now < self.patient_until || ctx.map.globals.space == Space::Tight;
+        self.window.follow(sample, Aim { target, burst, is_patient, ..Aim::default() }, ctx.now);
         self.in_flight -= completed;
     }
 
