@@ -4,7 +4,8 @@ use super::*;
 
 const PIECE: usize = 10_000;
 const TARGET: Duration = Duration::from_millis(10);
-const AIM: Aim = Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false };
+const AIM: Aim =
+    Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false, is_patient: false };
 
 fn at(millis: u64) -> Moment {
     Moment(millis * 1_000_000)
@@ -33,6 +34,7 @@ struct Path {
     queue: VecDeque<(usize, u64)>,
     flying: VecDeque<(usize, u64, u64)>,
     now: u64,
+    aim: Aim,
 }
 
 impl Path {
@@ -43,13 +45,14 @@ impl Path {
             queue,
             flying,
             now,
+            aim: AIM,
         }
     }
 
     /// Carries so many pieces a millisecond for `millis`. A piece takes `distance` milliseconds beside its wait.
     /// Returns the share of the link that was used, and the mean queue in milliseconds, over the second half.
     fn fill(&mut self, millis: u64, rate: usize, distance: impl Fn(u64) -> u64) -> (f64, f64) {
-        let (Self { senders, queue, flying, now }, mut sums) = (self, (0, 0));
+        let (Self { senders, queue, flying, now, aim }, mut sums) = (self, (0, 0));
         for nth in 0..millis {
             *now += 1;
             while let Some((who, began, _)) = flying.pop_front_if(|it| it.2 <= *now) {
@@ -57,7 +60,7 @@ impl Path {
                 let (in_flight, round_trip) = (sender.in_flight * PIECE, at(*now) - began);
                 let sample =
                     Sample { in_flight, completed: PIECE, began, round_trip, ..Sample::default() };
-                sender.control.follow(sample, AIM, at(*now));
+                sender.control.follow(sample, *aim, at(*now));
                 sender.in_flight -= 1;
             }
             for (who, it) in senders.iter_mut().enumerate() {
@@ -144,6 +147,23 @@ fn a_crowded_host_leaves_the_path_mostly_full() {
     for mut path in [1, 8].map(Path::new) {
         let (used, queue) = path.fill(60_000, 100, crowded);
         assert!(used > 0.7 && queue < 30.0, "{used} and {queue} ms");
+    }
+}
+
+#[test]
+fn a_patient_sender_fills_a_crowded_path_and_keeps_a_quiet_ones_queue_short() {
+    for senders in [1, 8] {
+        let fill = |distance: fn(u64) -> u64| {
+            let mut path = Path { aim: Aim { is_patient: true, ..AIM }, ..Path::new(senders) };
+            path.senders.iter_mut().for_each(|it| it.offered = Some(1));
+            path.fill(10_000, 100, distance);
+            path.senders.iter_mut().for_each(|it| it.offered = None);
+            path.fill(60_000, 100, distance)
+        };
+        let (used, queue) = fill(crowded);
+        assert!(used > 0.8 && queue < 50.0, "{used} and {queue} ms");
+        let (used, queue) = fill(|now| 2 + drawn(now / 10, 4));
+        assert!(used > 0.95 && queue < 30.0, "{used} and {queue} ms");
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
+use hotshard_format::peer::Head;
 use hotshard_format::time::Moment;
 use hotshard_map::Space;
 use rustc_hash::FxHashMap;
@@ -21,7 +22,7 @@ use crate::context::Context;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The wait that is left to live writes in an overload. A bulk caller waits for each result, so it slows down by itself.
 const LIVE_TARGET: Duration = Duration::from_millis(100);
-/// Before that, live writes that have waited this long ask for more credit.
+/// Live writes that have waited this long ask for more credit.
 const PRESSING: Duration = Duration::from_millis(50);
 /// A steward that has answered no write for this long is stalled, and not slow.
 const STALL: Duration = Duration::from_millis(100);
@@ -91,9 +92,13 @@ impl Line {
         now - self.stalled_at < STALL
     }
 
-    fn is_pressed(&self, now: Moment) -> bool {
+    fn pressure(&self, now: Moment) -> u8 {
         let live = &self.lanes[Lane::Live as usize];
-        !live.is_overloaded && live.waiters.front().is_some_and(|it| now - it.since > PRESSING)
+        match live.waiters.front().is_some_and(|it| now - it.since > PRESSING) {
+            false => 0,
+            true if live.is_overloaded => Head::WAITING,
+            true => Head::WAITING | Head::PRESSED,
+        }
     }
 
     /// Whether a lane's first write, which has waited since then, is refused for an overload.
@@ -200,7 +205,7 @@ impl Origin {
                 let account = &mut session.credit.account;
                 account.is_awaited = line.bytes > 0;
                 account.is_urgent = !matches!(firsts, [None, None, _]);
-                account.is_pressed = line.is_pressed(ctx.now);
+                account.pressure = line.pressure(ctx.now);
             }
             line.bytes > 0
         });
