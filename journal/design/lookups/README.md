@@ -39,5 +39,6 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [a-ceiling-on-the-period](a-ceiling-on-the-period.md) | 2027-01-09 | Why small clusters were slow on a busy host, and how their size now bounds what they hold back. Partly replaced by [a-period-that-follows-load](a-period-that-follows-load.md). |
 | [shared-reads](shared-reads.md) | 2027-01-10 | One read for all lookups of a changed hot record, copies of keys with ids, and a shortcut to absence that is wrong. |
 | [transport](transport.md) | 2027-01-10 | Reno, cubic, BBR, QUIC and datagrams on lossy links and on loopback, and what TLS would cost. |
-| [a-period-that-follows-load](a-period-that-follows-load.md) | 2027-01-10 | How servers tell their load, rounds that wait for answers, replies at once, and what each gained and cost. |
+| [a-period-that-follows-load](a-period-that-follows-load.md) | 2027-01-10 | How servers tell their load, rounds that wait for answers, replies at once, and what each gained and cost. Partly replaced by [a-lower-ceiling](a-lower-ceiling.md). |
 | [fewer-wakes](fewer-wakes.md) | 2027-01-10 | What a wake costs a crowded bidder, callers that rest with their node, and a cycle that counts its replies' frames. |
+| [a-lower-ceiling](a-lower-ceiling.md) | 2027-01-10 | The steps of the slowest auctions, a period that grew for nothing and fell in an overload, and the changes that gained nothing. |

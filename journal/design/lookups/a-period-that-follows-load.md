@@ -1,5 +1,7 @@
 # A period that follows load, and quicker updates
 
+> Partly replaced by [a-lower-ceiling](a-lower-ceiling.md).
+
 Date: 2027-01-10
 
 ## The problem
