@@ -90,3 +90,16 @@ An overloaded node's rounds stretch by themselves, so the ceiling seldom adds a 
 
 A reader was taken back after 3 s without need, and cleaning comes in bursts, so [40 nodes changed threads 500 times](../../measurements/second-run-with-credit.md) in one run.
 A reader that is wanted again within two minutes now stays through three times that lull. Bursts every 8 s then cause three changes, however long they go on. That was not tried on separate machines.
+
+## What the new timing showed in the simulator
+
+`a_double_failure_in_an_overload_gives_no_unknown` failed in two of its four seeds, and in six of the first 20 that have lookups beside their writes. A write that had waited 0.7 s in its line left with 1.09 s to spare, for a steward that then took over 0.6 s to answer, and died.
+
+| What a queued write needs, beside the 1 s after which it is final | Seeds that fail, of 20 |
+|---|---|
+| Nothing | 6 |
+| Nothing, but at least the last answer's time and 0.7 s | 5 |
+| **The time of the steward's slowest recent answers, up to 0.3 s** | **3** |
+| Up to 0.45 s, which would refuse writes before their line counts as overloaded | 2 |
+
+The test's seeds now pass, but **this is only part of a cure.** In the three that are left, credit let one origin send 50 to 100 large writes within 0.2 s, and the steward held some for a second or until it died.
