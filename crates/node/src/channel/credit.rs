@@ -47,8 +47,6 @@ pub struct Account {
     /// All bytes that were ever answered, modulo 2^32, and when the last were, or the first went out that are owed.
     answered: u32,
     progressed: Moment,
-    /// About the longest for which the steward had any of the last few writes that it answered.
-    pub took: Duration,
     /// Whether any write waits in its line, and whether any but bulk ones do.
     pub is_awaited: bool,
     pub is_urgent: bool,
@@ -76,11 +74,6 @@ impl Account {
     pub fn repay(&mut self, lane: Lane, bytes: usize, now: Moment) {
         self.owed[lane as usize] -= bytes;
         (self.answered, self.progressed) = (self.answered.wrapping_add(bytes as u32), now);
-    }
-
-    #[inline]
-    pub fn time(&mut self, took: Duration) {
-        self.took = took.max(self.took - self.took / 8);
     }
 
     /// Whether it has been owed replies since then, and has had none.

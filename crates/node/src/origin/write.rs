@@ -21,15 +21,13 @@ use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Space;
 use hotshard_wire::prefetch::{prefetch, prefetch_start};
 
-use super::lines::{Address, INTERVAL, Waiter};
+use super::lines::{Address, Waiter};
 use super::{Origin, Running, Work, failed, request_of, split};
 use crate::channel::credit::Lane;
 use crate::channel::session::Peer;
 use crate::context::Context;
 use crate::{Awaited, Deadline, Done, Job, Ticket};
 
-/// Allowing for more of a steward's slowness would refuse writes that have waited less than an overload makes them.
-const MOST_HELD: Duration = REQUEST_LIMIT.saturating_sub(FINAL_AFTER).saturating_sub(INTERVAL);
 /// A write with less time left would be overdue at any steward.
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
 /// What a write costs in credit beside its length: its framing, and its reply.
@@ -47,7 +45,6 @@ pub struct Writing {
     shard: Option<ShardId>,
     /// The steward that has the request. While there is one, the write may have been applied.
     pub steward: Option<Peer>,
-    sent: Moment,
     /// See [`Deadline::in_doubt`](crate::Deadline::in_doubt).
     pub in_doubt: Moment,
 }
@@ -78,8 +75,7 @@ impl Origin {
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
         let is_shed = open && write.patience == 0 && self.sheds_write();
         ctx.counters.writes_shed += u64::from(is_shed);
-        let work =
-            Work::Write(Writing { write, shard: None, steward: None, sent: ctx.now, in_doubt });
+        let work = Work::Write(Writing { write, shard: None, steward: None, in_doubt });
         if !open || is_shed {
             return self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
         }
@@ -265,17 +261,7 @@ impl Writing {
         if left < FINAL_AFTER && !ctx.map.recoveries.is_empty() {
             return Err(Unsent::TooLate);
         }
-        // A slow steward may die just before it answers, and the write then still needs the time for a recovery.
-        let account = &session.credit.account;
-        let held = if is_queued && account.owed() > 0 {
-            account.took.min(MOST_HELD)
-        } else {
-            Duration::ZERO
-        };
-        if !held.is_zero() && self.in_doubt - ctx.now < FINAL_AFTER + held {
-            return Err(Unsent::TooLate);
-        }
-        if !account.has_room(self.lane()) {
+        if !session.credit.account.has_room(self.lane()) {
             return Err(Unsent::NoCredit);
         }
         // The steward's frames would give a fresh stamp to a write from before a freeze that is not found yet.
@@ -285,7 +271,7 @@ impl Writing {
         let deadline = ctx.missed.shown_deadline(deadline).min(ctx.now + ctx.missed.total() + left);
         session.send_write(&self.write, request_of(id, 0), deadline);
         session.credit.account.spend(self.lane(), self.cost(), ctx.now);
-        (self.steward, self.sent) = (Some(session.peer), ctx.now);
+        self.steward = Some(session.peer);
         Ok(())
     }
 
@@ -305,7 +291,6 @@ impl Writing {
         let session = self.steward.take().and_then(|steward| ctx.peers.session(steward));
         session.is_some_and(|session| {
             session.credit.account.repay(self.lane(), self.cost(), ctx.now);
-            session.credit.account.time(ctx.now - self.sent);
             session.credit.account.is_awaited
         })
     }

@@ -19,7 +19,7 @@ use crate::channel::credit::Lane;
 use crate::context::Context;
 
 /// A write that has waited this long still has the time to outlast its steward's death, and learn what became of it.
-pub(super) const INTERVAL: Duration = Duration::from_millis(500);
+const INTERVAL: Duration = Duration::from_millis(500);
 /// The wait that is left to live writes in an overload. A bulk caller waits for each result, so it slows down by itself.
 const LIVE_TARGET: Duration = Duration::from_millis(100);
 /// Live writes that have waited this long ask for more credit.
