@@ -78,6 +78,8 @@ At 7.5M, which is beyond that host, those changes took the p99 from 131, 108, 11
 The ceiling is three times the least period of a node's own round, plus 30 µs for each frame that a server gets in a period. That is 1.8 ms at 40 + 12, 1.3 at 26 + 2 and 0.66 with four nodes.
 An overloaded node's rounds stretch by themselves, so the ceiling seldom adds a frame there. Fullness counts only the keys that a round on time would have had.
 
+[The result](../../measurements/full-shape-with-a-lower-ceiling.md) is level with 0.5.0, and no better.
+
 ## Wrong guesses
 
 - **The waiting round, the extra looks and third rounds.** None sets the p99 at full shape. Third rounds do at quarter scale, where most of them wait for a watermark.
@@ -99,7 +101,7 @@ A reader that is wanted again within two minutes now stays through three times t
 |---|---|
 | Nothing | 6 |
 | Nothing, but at least the last answer's time and 0.7 s | 5 |
-| **The time of the steward's slowest recent answers, up to 0.3 s** | **3** |
+| The time of the steward's slowest recent answers, up to 0.3 s | 3 |
 | Up to 0.45 s, which would refuse writes before their line counts as overloaded | 2 |
 
-The test's seeds now pass, but **this is only part of a cure.** In the three that are left, credit let one origin send 50 to 100 large writes within 0.2 s, and the steward held some for a second or until it died.
+**None was kept.** Commit 24cb345c has the third, with which `a_late_server_that_is_needed_causes_no_refusal` failed. So whether the first test passes is a matter of chance. In the three seeds that were left, credit let one origin send 50 to 100 large writes within 0.2 s, and the steward held some for a second or until it died.
