@@ -6,6 +6,7 @@
 mod attempt;
 mod fetch;
 mod layout;
+mod replicas;
 mod server;
 mod target;
 mod tracker;
@@ -25,6 +26,7 @@ use serde::Serialize;
 
 use self::attempt::Attempt;
 use self::layout::{Account, Layout};
+use self::replicas::Replicas;
 use self::server::{Access, Address, Setback};
 use self::target::Import;
 use self::worker::Standing;
@@ -87,7 +89,8 @@ pub fn run(args: Args) -> Result<()> {
         (!args.verify).then(|| Import::begin(&outset, &guests.0[0], args.replace)).transpose()?;
     let (mut summary, mut failing) = (Summary::default(), None::<(Instant, String)>);
     let bar = progress_bar(if args.verify { "comparing" } else { "copying" }, None)?;
-    let standings = loop {
+    let mut replicas = Replicas::default();
+    let (standings, layout) = loop {
         let mut watch = Watch {
             args: &args,
             stop: &stop,
@@ -100,6 +103,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         let (mut standings, began) = (Vec::new(), Instant::now());
         let result = find_layout(&args.source, &mut nodes).and_then(|layout| {
+            replicas.learn(&args.source, &layout)?;
             standings.resize_with(layout.primaries.len(), Mutex::default);
             let attempt = Attempt {
                 access: &args.source,
@@ -109,13 +113,15 @@ pub fn run(args: Args) -> Result<()> {
                 deletes_first: outset.status.space != Space::Ample,
                 standings: &standings,
             };
-            attempt.run(|| watch.is_over(&standings))
+            attempt.run(|| watch.is_over(&standings)).map(|()| attempt.layout)
         });
         let standings = Vec::from_iter(standings.into_iter().map(Mutex::into_inner));
         summary.stored += standings.iter().map(|it| it.stored).sum::<u64>();
         summary.deleted += standings.iter().map(|it| it.deleted).sum::<u64>();
-        let Err(error) = result else { break standings };
-        let why = error.downcast::<Setback>()?.0;
+        let why = match result {
+            Ok(layout) => break (standings, layout),
+            Err(error) => error.downcast::<Setback>()?.0,
+        };
         watch.look()?;
         // An attempt that got somewhere ends a run of failures.
         let earlier =
@@ -135,6 +141,7 @@ pub fn run(args: Args) -> Result<()> {
         thread::sleep(LOOK_EVERY);
     };
     drop(bar);
+    replicas.check(&args.source, &layout)?;
     summary.skipped = standings.iter().map(|it| it.unfit.len() as u64).sum();
     judge(&standings)?;
     ensure!(

@@ -20,6 +20,8 @@ const HAS_DATA: &str = "the cluster has keys that no sync has stored, or clients
                         overwrite or delete those; add --replace if that is meant";
 const ENDED: &str = "a client has written to hotshard, or another sync has begun, so this one has stopped copying. Later \
                      changes of the source are not in hotshard";
+const UNRESTORED: &str = "a ledger's keys wait for a restore, which could bring back keys that the source has deleted. \
+                          Give them up with `hotshard accept-loss --no-restore`, or wait if the ledger has yet to join";
 const LOST: &str = "hotshard has lost the key, or keeps it for a ledger that has yet to join; `hotshard status` says which";
 
 /// This run's right to write.
@@ -32,6 +34,7 @@ pub struct Import {
 impl Import {
     /// Once this returns, no write of an earlier run can apply, and any other write ends the import first.
     pub fn begin(outset: &Outset, store: &Store, replaces: bool) -> Result<Self> {
+        ensure!(outset.status.unrestored_prefixes == 0, UNRESTORED);
         let before = outset.status.import;
         let may_overwrite = replaces || before.run.is_some();
         ensure!(may_overwrite || count(store)? == 0, HAS_DATA);
@@ -50,6 +53,7 @@ impl Import {
     pub fn check(&self, status: &Status) -> Result<()> {
         self.has_ended.fetch_or(status.import.changed > self.began, Ordering::Relaxed);
         ensure!(!self.has_ended.load(Ordering::Relaxed), ENDED);
+        ensure!(status.unrestored_prefixes == 0, UNRESTORED);
         Ok(())
     }
 }

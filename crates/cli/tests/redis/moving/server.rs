@@ -1,14 +1,15 @@
 //! From one server: what is copied, what is found to differ, and what is never overwritten.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use hotshard_cluster::Signal;
+use hotshard_cluster::{Role, Signal};
 use redis::Commands;
 
 use super::{FOLLOWING, Valkey, ask, tell};
-use crate::rig::Rig;
+use crate::rig::{PROGRAM, Rig, run};
 
 const EVERY_KIND: &str = "SET plain 1; SET brief 2 PXAT 4000000000123; HSET hash b 1 a 2; SADD set 3 1 2; \
                           HSETEX timed PXAT 4000000000456 FIELDS 1 a 1; HSET timed b 2; PEXPIREAT timed 4000000000789";
@@ -209,4 +210,47 @@ fn a_copy_that_filled_the_pool_goes_on_once_the_source_is_smaller() {
     source.sync(&rig, "").ends(&rig, false, "the pool is full");
     tell(theirs, "FLUSHALL; DEBUG POPULATE 300 new 100000");
     source.sync(&rig, "").ends(&rig, true, "the same 300 keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_primary_that_was_replaced_without_its_knowledge_is_no_success() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "--repl-diskless-sync-delay 0");
+    let [mut heir, mut dead] =
+        [(); 2].map(|()| Valkey::start(&rig, &format!("--replicaof 127.0.0.1 {}", source.port)));
+    for replica in [&mut heir, &mut dead] {
+        replica.process.until_it_says(&rig, "Finished with success", 1);
+    }
+    tell(&mut source.connect(), "SET budget 100");
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    dead.process.signal(Signal::KILL);
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "the same 1 keys");
+
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    tell(&mut heir.connect(), "REPLICAOF NO ONE; SET budget 30");
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, false, &format!("{} was a replica and is now a primary", heir.address()));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn no_copy_is_whole_while_a_restore_could_bring_deleted_keys_back() {
+    let mut rig = Rig::with(|spec, _| spec.ledger = vec!["budget:".into()]);
+    let source = Valkey::start(&rig, "");
+    tell(&mut source.connect(), "SET budget:1 100; SET budget:2 100");
+    source.sync(&rig, "").ends(&rig, true, "the same 2 keys");
+    (0..2).for_each(|nth| rig.cluster.kill(Role::MemoryServer, nth).unwrap());
+    (0..2).for_each(|nth| rig.cluster.restart(Role::MemoryServer, nth).unwrap());
+    let accept_loss = |flags: &[&str]| {
+        run(Command::new(PROGRAM).args(["accept-loss", "--dir"]).arg(rig.cluster.dir()).args(flags))
+    };
+    accept_loss(&[]);
+    tell(&mut source.connect(), "DEL budget:2");
+    source.sync(&rig, "").ends(&rig, false, "accept-loss --no-restore");
+    accept_loss(&["--no-restore"]);
+    source.sync(&rig, "").ends(&rig, true, "the same 1 keys");
 }
