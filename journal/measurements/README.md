@@ -77,3 +77,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [a-stewards-ceiling](a-stewards-ceiling.md) | 2027-01-10 | What writes waited for on 75 machines: three traps, and no common ceiling. |
 | [what-requests-cost](what-requests-cost.md) | 2027-01-10 | Each workload and caller beside Valkey, a put beside its floor, savings that did not show, and what holds `ycsb-a`. |
 | [breaking-cleaning-and-ceilings](breaking-cleaning-and-ceilings.md) | 2027-01-10 | Whether short memory, moves and lost servers leave records in freed victims, and why an outage called reserves. |
+| [full-shape-with-a-lower-ceiling](full-shape-with-a-lower-ceiling.md) | 2027-01-10 | 40 bidders beside 0.5.0 and Valkey, the steps of an auction, and what stands in the way. |
+| [breaking-sync-and-sets](breaking-sync-and-sets.md) | 2027-01-10 | Four ways in which `sync` succeeded for a copy that differed or would, why it was slow, and what held. |
