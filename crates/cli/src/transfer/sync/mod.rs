@@ -6,6 +6,7 @@
 mod attempt;
 mod fetch;
 mod layout;
+mod replicas;
 mod server;
 mod target;
 mod tracker;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::Error;
+use hotshard_map::Space;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use redis::ProtocolVersion;
@@ -24,6 +26,7 @@ use serde::Serialize;
 
 use self::attempt::Attempt;
 use self::layout::{Account, Layout};
+use self::replicas::Replicas;
 use self::server::{Access, Address, Setback};
 use self::target::Import;
 use self::worker::Standing;
@@ -79,14 +82,15 @@ pub fn run(args: Args) -> Result<()> {
     let (start, stop, mut nodes) =
         (Instant::now(), Stop::on_signal()?, vec![args.source.from.clone()]);
     find_layout(&args.source, &mut nodes)?;
-    let guests = args.membership.join(None)?;
+    let guests = args.membership.join((!args.verify).then_some(0))?;
     let outset = Outset::note(&args.membership)?;
     outset.status.era.context(Error::DataLoss)?;
     let import =
         (!args.verify).then(|| Import::begin(&outset, &guests.0[0], args.replace)).transpose()?;
     let (mut summary, mut failing) = (Summary::default(), None::<(Instant, String)>);
     let bar = progress_bar(if args.verify { "comparing" } else { "copying" }, None)?;
-    let standings = loop {
+    let mut replicas = Replicas::default();
+    let (standings, layout) = loop {
         let mut watch = Watch {
             args: &args,
             stop: &stop,
@@ -94,29 +98,34 @@ pub fn run(args: Args) -> Result<()> {
             import: import.as_ref(),
             bar: &bar,
             looked: Instant::now(),
-            is_complete: false,
+            whole_since: None,
             ending: None,
         };
         let (mut standings, began) = (Vec::new(), Instant::now());
         let result = find_layout(&args.source, &mut nodes).and_then(|layout| {
+            replicas.learn(&args.source, &layout)?;
             standings.resize_with(layout.primaries.len(), Mutex::default);
             let attempt = Attempt {
                 access: &args.source,
                 layout,
                 stores: &guests.0,
                 import: watch.import,
+                deletes_first: outset.status.space != Space::Ample,
                 standings: &standings,
             };
-            attempt.run(|| watch.is_over(&standings))
+            attempt.run(|| watch.is_over(&standings)).map(|()| attempt.layout)
         });
         let standings = Vec::from_iter(standings.into_iter().map(Mutex::into_inner));
         summary.stored += standings.iter().map(|it| it.stored).sum::<u64>();
         summary.deleted += standings.iter().map(|it| it.deleted).sum::<u64>();
-        let Err(error) = result else { break standings };
-        let why = error.downcast::<Setback>()?.0;
+        let why = match result {
+            Ok(layout) => break (standings, layout),
+            Err(error) => error.downcast::<Setback>()?.0,
+        };
         watch.look()?;
         // An attempt that got somewhere ends a run of failures.
-        let earlier = failing.take().filter(|_| !watch.is_complete && began.elapsed() < PATIENCE);
+        let earlier =
+            failing.take().filter(|_| watch.whole_since.is_none() && began.elapsed() < PATIENCE);
         if earlier.as_ref().is_none_or(|it| it.1 != why) {
             note(format_args!(
                 "{why}. Changes may have been missed, so all keys will be compared again"
@@ -132,6 +141,7 @@ pub fn run(args: Args) -> Result<()> {
         thread::sleep(LOOK_EVERY);
     };
     drop(bar);
+    replicas.check(&args.source, &layout)?;
     summary.skipped = standings.iter().map(|it| it.unfit.len() as u64).sum();
     judge(&standings)?;
     ensure!(
@@ -193,7 +203,8 @@ struct Watch<'a> {
     import: Option<&'a Import>,
     bar: &'a ProgressBar,
     looked: Instant,
-    is_complete: bool,
+    /// When every key had been compared.
+    whole_since: Option<Instant>,
     /// Since when it has been time to end.
     ending: Option<Instant>,
 }
@@ -213,7 +224,7 @@ impl Watch<'_> {
         }
         let (follows, is_stopped) = (self.args.follow, self.stop.is_requested());
         ensure!(follows || !is_stopped, "interrupted");
-        if follows && is_stopped && self.ending.is_none() && !self.is_complete {
+        if follows && is_stopped && self.ending.is_none() && self.whole_since.is_none() {
             note(
                 "the copy is not yet whole, so it goes on until it is. Press Ctrl-C again to give up",
             );
@@ -225,8 +236,8 @@ impl Watch<'_> {
             return Ok(false);
         };
         let changed_at = standings.iter().map(|it| it.lock().changed_at).max().flatten();
-        if !std::mem::replace(&mut self.is_complete, true) {
-            self.ending = None;
+        if self.whole_since.is_none() {
+            (self.whole_since, self.ending) = (Some(Instant::now()), None);
             if follows && !is_stopped {
                 self.bar.suspend(|| note("all keys are copied, and changes are being followed"));
             }
@@ -235,7 +246,8 @@ impl Watch<'_> {
             return Ok(false);
         }
         let ending = *self.ending.get_or_insert_with(Instant::now);
-        let is_quiet = changed_at.is_none_or(|at| at + QUIET <= complete_at);
+        // The pass may have copied a change before it was told of, or be shorter than a writer's pauses.
+        let is_quiet = changed_at.max(self.whole_since).is_some_and(|at| at + QUIET <= complete_at);
         let is_late = complete_at >= ending + LAST_CHANGES + QUIET;
         if self.args.verify {
             // Another sync may be about to mend what differs.

@@ -1,13 +1,15 @@
 //! From one server: what is copied, what is found to differ, and what is never overwritten.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use hotshard_cluster::Signal;
+use hotshard_cluster::{Role, Signal};
 use redis::Commands;
 
 use super::{FOLLOWING, Valkey, ask, tell};
-use crate::rig::Rig;
+use crate::rig::{PROGRAM, Rig, run};
 
 const EVERY_KIND: &str = "SET plain 1; SET brief 2 PXAT 4000000000123; HSET hash b 1 a 2; SADD set 3 1 2; \
                           HSETEX timed PXAT 4000000000456 FIELDS 1 a 1; HSET timed b 2; PEXPIREAT timed 4000000000789";
@@ -156,4 +158,99 @@ fn changes_that_nobody_told_of_are_found_and_a_moving_source_is_no_success() {
     });
     source.process.signal(Signal::KILL);
     source.sync(&rig, "--follow").ends(&rig, false, "cannot be read");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_short_copy_waits_for_a_quiet_second() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let ours = &mut rig.redis(0);
+    let began = Instant::now();
+    tell(&mut source.connect(), "SET budget 100");
+    source.sync(&rig, "").ends(&rig, true, "the same 1 keys");
+    assert!(began.elapsed() >= Duration::from_secs(1), "a slow writer would have gone unnoticed");
+    assert_eq!(ours.get("budget"), Ok(100));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_swap_of_databases_has_all_keys_compared_again() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "");
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    // No key is named, and a key that was read in between would have seemed to be gone.
+    tell(&mut source.connect(), "SWAPDB 0 1; SWAPDB 0 1");
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "all keys will be compared again");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn copying_does_not_change_what_the_source_would_evict() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "--maxmemory-policy allkeys-lfu --lfu-decay-time 0");
+    let theirs = &mut source.connect();
+    tell(theirs, "SET string 1; HSET hash a 1; SADD set a");
+    let mut uses =
+        || ["string", "hash", "set"].map(|key| ask::<u8>(theirs, &format!("OBJECT FREQ {key}")));
+    let before = uses();
+    source.sync(&rig, "").ends(&rig, true, "the same 3 keys");
+    assert_eq!(uses(), before);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_copy_that_filled_the_pool_goes_on_once_the_source_is_smaller() {
+    let rig = Rig::with(|spec, _| spec.memory = 128 << 20);
+    let source = Valkey::start(&rig, "--enable-debug-command yes");
+    let theirs = &mut source.connect();
+    tell(theirs, "DEBUG POPULATE 2000 old 100000");
+    source.sync(&rig, "").ends(&rig, false, "the pool is full");
+    tell(theirs, "FLUSHALL; DEBUG POPULATE 300 new 100000");
+    source.sync(&rig, "").ends(&rig, true, "the same 300 keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_primary_that_was_replaced_without_its_knowledge_is_no_success() {
+    let rig = Rig::new();
+    let source = Valkey::start(&rig, "--repl-diskless-sync-delay 0");
+    let [mut heir, mut dead] =
+        [(); 2].map(|()| Valkey::start(&rig, &format!("--replicaof 127.0.0.1 {}", source.port)));
+    for replica in [&mut heir, &mut dead] {
+        replica.process.until_it_says(&rig, "Finished with success", 1);
+    }
+    tell(&mut source.connect(), "SET budget 100");
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    dead.process.signal(Signal::KILL);
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "the same 1 keys");
+
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    tell(&mut heir.connect(), "REPLICAOF NO ONE; SET budget 30");
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, false, &format!("{} was a replica and is now a primary", heir.address()));
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn no_copy_is_whole_while_a_restore_could_bring_deleted_keys_back() {
+    let mut rig = Rig::with(|spec, _| spec.ledger = vec!["budget:".into()]);
+    let source = Valkey::start(&rig, "");
+    tell(&mut source.connect(), "SET budget:1 100; SET budget:2 100");
+    source.sync(&rig, "").ends(&rig, true, "the same 2 keys");
+    (0..2).for_each(|nth| rig.cluster.kill(Role::MemoryServer, nth).unwrap());
+    (0..2).for_each(|nth| rig.cluster.restart(Role::MemoryServer, nth).unwrap());
+    let accept_loss = |flags: &[&str]| {
+        run(Command::new(PROGRAM).args(["accept-loss", "--dir"]).arg(rig.cluster.dir()).args(flags))
+    };
+    accept_loss(&[]);
+    tell(&mut source.connect(), "DEL budget:2");
+    source.sync(&rig, "").ends(&rig, false, "accept-loss --no-restore");
+    accept_loss(&["--no-restore"]);
+    source.sync(&rig, "").ends(&rig, true, "the same 1 keys");
 }
