@@ -14,8 +14,8 @@ use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
-use crate::channel::credit::Shares;
 use crate::channel::agenda::{Agenda, Times};
+use crate::channel::credit::Shares;
 use crate::channel::dial::Links;
 use crate::channel::heartbeat::Watch;
 use crate::channel::liveness::Pulse;

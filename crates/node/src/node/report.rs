@@ -16,8 +16,6 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
-    /// See [`Node::add_rest`].
-    rested: Duration,
     shed_reported: u64,
     /// See [`Node::set_fullness`].
     fullness: f64,
@@ -102,12 +100,6 @@ impl Node {
         self.reporter.certificate_expires = Some(seconds);
     }
 
-    /// Takes note that a caller slept through this much of the [busy time](Self::add_busy). The node was then gathering
-    /// requests, which is no time for background work, but more load would have filled it.
-    pub fn add_rest(&mut self, time: Duration) {
-        self.reporter.rested += time;
-    }
-
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
@@ -184,7 +176,6 @@ impl Node {
         let shed = ctx.counters.lookups_shed;
         let is_witness = std::mem::replace(&mut reporter.shed_reported, shed) == shed;
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
-        let busy = busy.saturating_sub(std::mem::take(&mut reporter.rested));
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
