@@ -88,4 +88,4 @@ With values of 128 bytes, a fifth of the data holds only half of the index, and 
 | `--node-memory 60MB`, which owns all shards and walks none | 3.3 | 5.6, 17 |
 | `--memory 4GiB`, so that nothing is cleaned | **1.15** | **5.7, 9.8** |
 
-**Bursts of cleaning fail it, and the cost of a put does not.** The next thing to try is to spread a pass's walk and relocations evenly over the cycles.
+**Bursts of cleaning fail it, and the cost of a put does not.** [Spreading a pass more evenly](../design/space/evener-passes.md) did not help.

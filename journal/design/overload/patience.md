@@ -71,6 +71,6 @@ Valkey completed half of that rate. At 400,000 the p99 was 45 ms against Valkey'
 
 - On links that are both noisy and full, a patient queue of 100 ms leaves a failover less time.
 - A write that has waited 800 ms in a line is still sent with only a second left. It cannot be dated anew, and lengthens its steward's lag to 500 ms.
-- Bulk credit is shared unevenly. At one full steward, an origin stored 213,000 puts a second and three others 11,000 to 36,000. Credit grows by what its origin completes, so a lead is kept. Next to try: while writes wait at the steward, bound each origin by twice the mean of those that have a line.
+- Bulk credit was shared unevenly, which [a later rule](even-bulk-credit.md) lessens.
 - A Redis connection's window is still a fixed 4,096, which is about 400,000 lookups a second if each takes 10 ms.
 - [Links that narrow](../../measurements/breaking-windows-and-reserves.md#links-that-narrow) were not tried again. The bound for them could apply only to paths that show no spread while the window has room, which this design now measures.
