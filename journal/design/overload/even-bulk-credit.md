@@ -7,7 +7,7 @@ Date: 2027-01-10
 Four bidders loaded keys on separate machines. At one full steward, an origin stored 213,000 puts a second and three others 11,000 to 36,000. Their other puts timed out in their lines.
 A load ends with its slowest loader, so that one sets its time.
 
-The simulator shows it with one steward whose thread is full, and four loaders with 2,048 puts under way each. A trace of their credit found two causes.
+The simulator shows it with one steward whose thread is full, and four loaders with 2,048 puts under way each. We found two causes, the second in a trace of a build that cured the first.
 
 - **A lead is kept.** All origins see the same wait at the steward, and credit grows and is cut in proportion to what each completes.
 - **The leader is never cut.** It has all its caller's puts under way, which is less than its credit. Only a full window is cut, so the others gave way, down to a twentieth of its credit.

@@ -24,6 +24,8 @@ Each cluster ran twice in a row, and the second run mostly had more to clean.
 | A page counts eight times | 121, 70. 55, 79 |
 | And no rest after a pass that took all its time | 71, 130. 76, 111 |
 | The same, with sixteen times | 54, 88 |
+| Eight times, no such rest, and [one busy figure](#one-busy-figure) | 114, 145 |
+| Sixteen times, and all else on this page | 90, 99 |
 | Unchanged, with `--node-memory 60MB`, so that nothing is walked | 12.5, 10.7 |
 | That, with each pass spread to its deadline, which is half as long again | 10.2, 12.9 |
 
