@@ -61,6 +61,8 @@ pub(super) struct Node {
     pub newest_load: f64,
     /// What the tables that it is still reading add to that.
     pub loading_load: f64,
+    /// The bytes of those tables.
+    pub unread: u64,
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
@@ -215,6 +217,7 @@ impl<'a> Board<'a> {
             node.holding.add(owned, bytes);
             node.load += piece.load();
             node.loading_load += if has_bequest { piece.loading_load() } else { 0.0 };
+            node.unread += if has_bequest && owned { table_bytes } else { 0 };
             node.newest_load += f64::from(heat.newest.load(owned));
             let is_new = advised.is_some() || view.moves.within(id, ARRIVING, view.now);
             node.hearsay += if is_new { piece.load() } else { 0.0 };

@@ -11,6 +11,8 @@ const FILL_TURNS: u32 = 16;
 /// Under load, filling starts only below this pressure. A slow node is right to have few shards, and
 /// the balancer may leave it somewhat under the mean.
 const SLACK: f64 = 0.75;
+/// Filling waits while the node has this many bytes of tables yet to read, since no victim is freed until it has.
+const MOST_UNREAD: u64 = 256 << 20;
 
 /// Gives away the shards of nodes that are draining or relieved, whatever their dwell time.
 pub(super) fn drain(board: &mut Board, offload: bool) {
@@ -66,7 +68,8 @@ impl Filler {
                 continue;
             }
             for _ in 0..fair.div_ceil(FILL_TURNS) {
-                if !wants(board, to, fair, 1.0) || !give_one(board, to, by_pressure) {
+                let has_time = board.nodes[to].unread < MOST_UNREAD;
+                if !(has_time && wants(board, to, fair, 1.0) && give_one(board, to, by_pressure)) {
                     break;
                 }
             }

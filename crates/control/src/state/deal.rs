@@ -24,6 +24,10 @@ const QUICK_BYTES: u64 = 64 << 20;
 /// Smaller tables go ahead of the expected ones only if those are this many times as large.
 const LEAST_GROWTH: u32 = 4;
 
+/// No victim is freed until every heir has read its new tables. So one that has been dealt more than [`QUICK_BYTES`]
+/// of them, and this many even shares, is passed over.
+const MOST_SHARES: u64 = 2;
+
 /// Where one steward's first tables have gone.
 #[derive(Default)]
 struct Homing {
@@ -54,16 +58,20 @@ struct Dealer {
     /// What a shard weighs besides its load: the mean load, since heat shifts and shards stay.
     shard_weight: u64,
     offload: bool,
+    /// The bytes of tables at which a taker has enough to read.
+    enough: u64,
 }
 
 struct Taker {
     id: Incarnation,
     weight: u64,
     budget_left: u64,
+    to_read: u64,
 }
 
 impl Dealer {
-    fn new(state: &State, hints: &Hints) -> Self {
+    /// The shards have so many bytes of tables that their takers will have to read.
+    fn new(state: &State, hints: &Hints, to_read: u64) -> Self {
         let loads: BTreeMap<Incarnation, u64> = hints.loads.members.iter().copied().collect();
         let shard_weight = 1 + loads.values().sum::<u64>() / u64::from(state.map.settings.shards);
         let takers = state.takers(hints, None).into_iter().map(|id| {
@@ -73,18 +81,26 @@ impl Dealer {
                 id,
                 weight: loads.get(&id).unwrap_or(&0) + shard_weight * u64::from(holding.shards()),
                 budget_left: budget.saturating_sub(holding.index_bytes),
+                to_read: 0,
             }
         });
-        Self { takers: takers.collect(), shard_weight, offload: state.policy != Policy::Pooled }
+        Self::among(takers.collect(), shard_weight, state.policy != Policy::Pooled, to_read)
+    }
+
+    fn among(takers: Vec<Taker>, shard_weight: u64, offload: bool, to_read: u64) -> Self {
+        let enough = QUICK_BYTES.max(MOST_SHARES * to_read / takers.len().max(1) as u64);
+        Self { takers, shard_weight, offload, enough }
     }
 
     /// Picks the lightest member that can own the shard, or else the lightest of all.
-    fn deal(&mut self, bytes: u64, load: u64, poolable: bool) -> Placement {
+    fn deal(&mut self, bytes: u64, to_read: u64, load: u64, poolable: bool) -> Placement {
         let can_own = |taker: &Taker| self.offload && taker.budget_left >= bytes;
-        let taker = self.takers.iter_mut().min_by_key(|taker| (!can_own(taker), taker.weight));
+        let rank = |taker: &Taker| (!can_own(taker), taker.to_read >= self.enough, taker.weight);
+        let taker = self.takers.iter_mut().min_by_key(|taker| rank(taker));
         let taker = taker.expect("the caller has found a member");
         let owned = can_own(taker) || !poolable;
         taker.weight += load + self.shard_weight;
+        taker.to_read += to_read;
         taker.budget_left = taker.budget_left.saturating_sub(if owned { bytes } else { 0 });
         Placement { steward: taker.id, owned }
     }
@@ -143,13 +159,13 @@ impl State {
         let mut formed = self.clone();
         formed.change(Change::Settings(Settings { first_buckets: buckets, ..self.map.settings }));
         let before_rows = formed.effects.changes.len();
-        let mut dealer = Dealer::new(self, hints);
+        let mut dealer = Dealer::new(self, hints, 0);
         let mut homes = BTreeMap::<_, Homing>::new();
         let choices = LEAST_CHOICES.max(CHOICES_FOR_SERVER * self.map.servers.len());
         let run = (self.map.settings.shards as usize / choices).max(1);
         let sample = Tables { layout, ..Tables::new(self.next_version(), buckets, []) };
         for id in (0..self.map.settings.shards).map(ShardId) {
-            let placement = dealer.deal(sample.index_bytes(), 0, true);
+            let placement = dealer.deal(sample.index_bytes(), 0, 0, true);
             let homing = homes.entry(placement.steward).or_default();
             let tables = Tables { layout, ..homing.place(&mut formed, buckets, run)? };
             let none = MapVersion(0);
@@ -199,7 +215,8 @@ impl State {
         shards.sort_by_key(|&(id, load)| {
             Reverse((self.map.shards[id.index()].placement.owned, load))
         });
-        let mut dealer = Dealer::new(self, hints);
+        let to_read = shards.iter().map(|(id, _)| self.map.shards[id.index()].tables.bytes()).sum();
+        let mut dealer = Dealer::new(self, hints, to_read);
         for (id, load) in shards {
             let mut row = self.map.shards[id.index()].clone();
             if let Some(draft) = row.draft.take() {
@@ -210,11 +227,35 @@ impl State {
                 (row.tables.replicas, row.tables.stale) = Default::default();
             }
             let old = row.placement;
-            row.placement =
-                dealer.deal(row.tables.index_bytes(), load, poolable(&row.tables, &self.map));
+            let (tables, poolable) = (&row.tables, poolable(&row.tables, &self.map));
+            row.placement = dealer.deal(tables.index_bytes(), tables.bytes(), load, poolable);
             (row.epoch, row.start) = (row.epoch.next(), row.start.max(start));
             self.steward_gone(id, old, &row);
             self.replace_shard(id, row);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most that one of 39 heirs gets of 528 shards with tables of this size. It had none, and the others have 450.
+    fn most_dealt(buckets: u32) -> usize {
+        let taker = |nth| Taker {
+            id: Incarnation(nth),
+            weight: if nth == 0 { 0 } else { 450 },
+            budget_left: u64::MAX,
+            to_read: 0,
+        };
+        let bytes = u64::from(buckets) * BUCKET_BYTES;
+        let mut dealer = Dealer::among((0..39).map(taker).collect(), 1, true, 528 * bytes);
+        let heirs = (0..528).map(|_| dealer.deal(bytes / 4, bytes, 0, true).steward);
+        heirs.filter(|id| *id == Incarnation(0)).count()
+    }
+
+    #[test]
+    fn no_heir_has_to_read_most_of_a_dead_stewards_tables_unless_they_are_small() {
+        assert_eq!([most_dealt(1 << 15), most_dealt(16)], [28, 452]);
     }
 }

@@ -694,6 +694,21 @@ fn a_new_node_gets_its_share_under_every_policy() {
     }
 }
 
+/// No victim is freed until it has read all that it was given.
+#[test]
+fn a_new_node_gets_its_share_no_faster_than_it_reads_the_tables() {
+    let shape = Shape { buckets: 8 << 12, segments_per_server: 2000, ..shape() };
+    let mut cluster = loaded(&shape, 1e6);
+    cluster.nodes.push(Node::new(10, u64::MAX));
+    let mut owned_after = |loads_nothing| {
+        cluster.nodes[10].loads_nothing = loads_nothing;
+        cluster.run(ms(4000));
+        cluster.status().node_list[10].shards_owned
+    };
+    let owned = [true, false].map(&mut owned_after);
+    assert!((32..=40).contains(&owned[0]) && (80..=100).contains(&owned[1]), "{owned:?}");
+}
+
 #[test]
 fn a_new_nodes_memory_is_used_for_shards_that_did_not_fit() {
     let mut cluster = Cluster::formed(&Shape { index_budget: 80 * TABLE, ..shape() });

@@ -72,6 +72,12 @@ impl Turn {
         self.work >= MOST_WORK / 2 || self.lasted >= LONGEST / 2
     }
 
+    /// Background work stops here, however urgent it is, so that requests have most of each turn.
+    #[inline]
+    pub fn is_quarter_spent(&self) -> bool {
+        self.work >= MOST_WORK / 4 || self.lasted >= LONGEST / 4
+    }
+
     /// Whether going on would put the lease at risk.
     #[inline]
     pub fn is_overrun(&self) -> bool {

@@ -163,3 +163,26 @@ fn repair_is_not_bound_by_long_round_trips() {
     let copied = copied_over(far);
     assert!(copied > 35, "{copied} MB");
 }
+
+/// The shards that have new tables in the second after a server's restart, while lookups go on.
+fn tables_rebuilt_over(network: Network) -> u64 {
+    let tally = assert_passes(1, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.servers, plan.setup.shards, plan.setup.first_buckets) = (3, 128, 1 << 13);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (1 << 20, 400 << 20);
+        (plan.setup.network, plan.setup.latency) = (Some(network), 2 * MILLI);
+        (plan.setup.nodes, plan.setup.node_memory) = (2, 1 << 30);
+        (plan.load.rate, plan.load.hurried_percent, plan.load.span) = (2000, 0, 2300 * MILLI);
+        plan.scenes = vec![at(1300, server(0), &[(0, Who::Subject, crash(10))])];
+        plan
+    });
+    tally.figures.counters.reshapes
+}
+
+/// At a quarter of the full pace, 19 are rebuilt.
+#[test]
+fn the_repair_of_tables_is_not_slowed_for_lookups_that_cross_long_links() {
+    let far = Network { round_trip: 4 * MILLI, round_trip_p99: 16 * MILLI, ..Network::QUIET };
+    let rebuilt = tables_rebuilt_over(far);
+    assert!(rebuilt > 40, "{rebuilt} tables");
+}

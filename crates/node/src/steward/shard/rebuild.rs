@@ -47,6 +47,9 @@ const LEFT_AT_FREEZE: usize = 256;
 /// Beside lookups, a repair takes this much of the full pace in a round, and never under one part in this many.
 /// At the full pace a long round would earn a long burst, which would make the next round longer.
 const SLICE: (Duration, u64) = (Duration::from_micros(250), 4);
+/// A slice lasts at least this many of the shortest round trips. It costs the thread a small part of its length, which
+/// lookups that cross long links do not notice.
+const SLICE_TRIPS: u32 = 4;
 
 #[derive(Default)]
 pub struct Rebuild {
@@ -217,8 +220,9 @@ fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64
 
 /// The pace of a repair that gives way to lookups.
 fn sliced_rate(ctx: &Context) -> u64 {
-    let (full, round) = (bulk_rate(ctx), SLICE.0.max(ctx.now - ctx.last_pool_round));
-    ((full as f64 * SLICE.0.div_duration_f64(round)) as u64).max(full / SLICE.1)
+    let slice = SLICE.0.max(SLICE_TRIPS * ctx.pool.waits(ctx.now).0);
+    let (full, round) = (bulk_rate(ctx), slice.max(ctx.now - ctx.last_pool_round));
+    ((full as f64 * slice.div_duration_f64(round)) as u64).max(full / SLICE.1)
 }
 
 /// How many rebuilds may be under way when one of a table of this size begins.

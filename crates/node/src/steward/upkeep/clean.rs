@@ -22,6 +22,7 @@ use crate::steward::log::Log;
 use crate::steward::log::inventory::Inventory;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
+use crate::steward::shard::index::PAGE_BYTES;
 use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
@@ -177,7 +178,15 @@ impl Cleaner {
         }
         self.moves.log_some(ctx, (shards, log, writes));
         // A pass can be cut short only once all is counted, so no walk waits for relocations.
-        while self.walk(ctx, shards, &mut log.inventory).is_some() {}
+        // Its pace may be more than the thread can do, and then each long turn would earn a longer one.
+        let mut slice = ctx.turn.fresh();
+        while self.walk(ctx, shards, &mut log.inventory).is_some() {
+            slice.pay(PAGE_BYTES as usize);
+            if slice.is_quarter_spent() {
+                ctx.wake_at(ctx.now);
+                break;
+            }
+        }
         if self.queue.is_empty() && self.fetches == 0 && self.moves.end_walk(&mut log.inventory) {
             self.effort.expect(log.inventory.left_in(&self.victims.taken()));
         }
@@ -533,6 +542,8 @@ mod tests {
     use hotshard_map::{Change, Extent, Segment, SegmentState, Server, Tables};
 
     use super::*;
+    use crate::context::turn::Turn;
+    use crate::context::turn::tests::slow_clock;
     use crate::steward::shard::with_tables;
 
     /// Its log has no room, so it moves nothing. The walk meets its one record on the first of many pages.
@@ -565,6 +576,37 @@ mod tests {
         }
         let cleaned = Proposal::Cleaned { as_of: MapVersion(1), victims: vec![SegmentId(1)] };
         assert_eq!(ctx.proposals, [cleaned]);
+    }
+
+    /// Its turns have become long, and each would earn the walk a longer one.
+    #[test]
+    fn an_urgent_walk_leaves_most_of_each_turn_to_writes() {
+        let (ctx, mut cleaner) = (&mut with_tables([]), Cleaner::default());
+        let (mut shards, mut log, mut writes) = <(Shards, Log, _)>::default();
+        let mut row = ctx.shard(ShardId(0)).clone();
+        row.tables =
+            Tables::new(row.tables.born, 1 << 16, [Extent { server: ServerId(1), offset: 0 }]);
+        let mut shard = ShardState::new(ShardId(0), &row, true);
+        ctx.map.change(Change::Shard(shard.id, row));
+        let pages = shard.index.pages();
+        (0..pages).for_each(|page| shard.index.install_page(page, &[]));
+        shards.insert(shard);
+        (ctx.map.settings.segment_bytes, ctx.map.globals.space) = (1 << 20, Space::Tight);
+        (ctx.map.version, ctx.map.globals.cleaning.queued) = (MapVersion(1), MapVersion(1));
+        let (born, replicas) = Default::default();
+        let row = Segment { born, replicas, state: SegmentState::Victim };
+        ctx.map.change(Change::Segment(SegmentId(0), Some(row)));
+        cleaner.follow_segment(ctx, &mut log.inventory, SegmentId(0));
+        // By this clock a page takes a millisecond.
+        ctx.turn = Turn::timed_by(slow_clock);
+        for _ in 0..pages {
+            let before = ctx.counters.pages_walked;
+            (ctx.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(20));
+            cleaner.poll(ctx, (&mut shards, &mut log, &mut writes));
+            let walked = ctx.counters.pages_walked - before;
+            assert!(walked <= 4, "{walked} of {pages} pages in one turn");
+        }
+        assert_eq!(ctx.counters.pages_walked, u64::from(pages));
     }
 
     #[test]
