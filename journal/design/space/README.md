@@ -16,3 +16,4 @@ These decisions are about free room in the pool, and what happens when it runs s
 | [room-for-a-failure](room-for-a-failure.md) | 2027-01-10 | How much is kept free for a failure, what the claim on racks counts, and the budget of background work. |
 | [less-room-kept-free](less-room-kept-free.md) | 2027-01-10 | Why a rack's loss made cleaning so costly, what is kept free now, and how cleaning and repair share the links. |
 | [cleaning-round-a-slow-steward](cleaning-round-a-slow-steward.md) | 2027-01-10 | Why one crowded steward stopped all puts for 8 s, how cleaning avoids it now, and how much room is kept free. |
+| [after-a-kill-at-size](after-a-kill-at-size.md) | 2027-01-10 | Why tables were repaired slowly, nothing was freed for 24 s and writes ended as `UNKNOWN` after a kill on 75 machines. |
