@@ -18,9 +18,9 @@ That slice protects lookups whose round trips take 0.1 ms. It is now at least fo
 | Two simulated stewards, 4 ms from the pool, tables of 2 MiB | Rebuilt in the second after a server's restart |
 |---|---|
 | Before | 19 |
-| After | AFTER |
+| After | 41 |
 
-The full pace is 70 MB of tables a second for one steward, so **it is still the pace that binds, and not the link**. A steward with 6 GB of tables on the lost server needs about 90 s.
+That second includes noticing the restart. The full pace is 70 MB of tables a second for one steward, so **it is still the pace that binds, and not the link**. A steward with 6 GB of tables on the lost server needs about 90 s.
 We did not spread a steward's tables, since its swaps would take more frames. Nor did we count an image of the same size for less, which would double the rate but is not timed beside lookups.
 
 ## Nothing was freed for 24 s
