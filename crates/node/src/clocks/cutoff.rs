@@ -8,18 +8,27 @@
 //!
 //! For a reader whose own clock runs, the steward's is only a counter. For one whose clock stood still, it is
 //! what makes the write overdue, so it [keeps up with the memory servers'](crate::channel::missed_time).
+//!
+//! A write also takes effect at a wall time, which dates its expiry and says whether its key's has come. That time
+//! must not be later than the write's end either, and after a freeze it may leap before any witness is heard.
 
 use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{LONG_LAG, Moment, SHORT_LAG};
+use hotshard_format::time::{FINAL_AFTER, LONG_LAG, Moment, SHORT_LAG, UnixMillis, plus_drift};
 use rustc_hash::FxHashMap;
 
 /// The lags for writes that are old. Readers' leases are shorter by as much, so it takes the least that will do.
 const LAGS: [Duration; 3] = [Duration::from_millis(250), Duration::from_millis(375), LONG_LAG];
 /// For how long a lag is kept, once a write has needed it.
 const PATIENT_FOR: Duration = Duration::from_secs(2);
+/// A wall time may gain this much on the boot clock, beyond drift. A write is then still judged before it ends.
+const HARMLESS_LEAP: Duration = Duration::from_millis(200);
+
+const _: () = assert!(
+    plus_drift(LONG_LAG).as_nanos() + HARMLESS_LEAP.as_nanos() < FINAL_AFTER.as_nanos() * 10 / 11
+);
 
 /// Two moments of a write, on its steward's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +67,8 @@ pub struct Cutoff {
     pub relied_on: Moment,
     /// The shards that came lately, each with when its barriers were found to have passed.
     inherited: FxHashMap<ShardId, Option<Moment>>,
+    /// The least that each wall time has been ahead of the boot clock since it last leapt, in nanoseconds.
+    leads: [Option<i64>; 2],
 }
 
 impl Cutoff {
@@ -68,6 +79,24 @@ impl Cutoff {
 
     pub fn raise(&mut self, to: Moment) {
         self.raised_to = self.raised_to.max(to);
+    }
+
+    /// Makes every write so far overdue if one of the `walls` has leapt ahead of the `boot` clock.
+    #[inline]
+    pub fn follow_walls(&mut self, walls: [UnixMillis; 2], boot: Moment, now: Moment) {
+        let most = plus_drift(boot - Moment::default()).as_nanos() as i64;
+        for (least, wall) in self.leads.iter_mut().zip(walls) {
+            let lead = (wall.0 as i64).saturating_mul(1_000_000).saturating_sub(most);
+            let gain = lead.saturating_sub(*least.get_or_insert(lead));
+            let has_leapt = gain > HARMLESS_LEAP.as_nanos() as i64;
+            if has_leapt || gain < 0 {
+                *least = Some(lead);
+            }
+            if has_leapt && upheld(Rule::CutoffAfterLeap) {
+                // A frame from before the leap may have shown this very moment.
+                self.raised_to = self.raised_to.max(now + Duration::from_nanos(1));
+            }
+        }
     }
 
     /// Keeps the lag short, which leaves readers the most of their leases if this steward dies. To pass
@@ -137,5 +166,20 @@ mod tests {
         assert_eq!(lag(&mut cutoff, 3900, Moment::NEVER), SHORT_LAG);
         cutoff.be_patient(SHORT_LAG, at(3900));
         assert_eq!(lag(&mut cutoff, 4500, Moment::NEVER), LAGS[0]);
+    }
+
+    #[test]
+    fn a_leap_of_either_wall_time_makes_every_write_overdue_even_in_small_steps() {
+        for leaps in [[1, 0], [0, 1]] {
+            let mut cutoff = Cutoff::default();
+            let mut is_overdue = |now: u64, gain: u64| {
+                let walls = leaps.map(|leaps| UnixMillis(now * 6 / 5 + leaps * gain));
+                cutoff.follow_walls(walls, at(now), at(now));
+                at(now) < cutoff.at(at(now))
+            };
+            assert!(!(1000..9000).any(|now| is_overdue(now, 0)), "drift is no leap");
+            assert!(is_overdue(9000, 2000));
+            assert_eq!((1..20).find(|nth| is_overdue(9000 + nth, 2000 + 20 * nth)), Some(11));
+        }
     }
 }

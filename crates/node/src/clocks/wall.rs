@@ -76,6 +76,8 @@ pub struct WallClocks {
     /// This host's clocks as last read, and when the wall clock last leapt ahead of the other.
     own: Option<Now>,
     leapt: Option<Moment>,
+    /// The time by which keys were judged just before that. The least that older grants show may be earlier.
+    before_leap: UnixMillis,
     /// The last gain that was too small for a step, and the moment before it.
     slipped: (Duration, Moment),
     /// That of the last to go. It stands in while there is no other, for as long as its bounds tell.
@@ -130,6 +132,7 @@ impl WallClocks {
         let (last, Now { moment, wall }) = (self.own.replace(now).unwrap_or(now), now);
         let gone = Duration::from_millis(wall.0.saturating_sub(last.wall.0));
         if gone > moment - last.moment + LEAP {
+            self.before_leap = if self.renewed { self.read(last).0.0 } else { Default::default() };
             (self.leapt, self.frozen) = (Some(moment), None);
         }
         if let Some([floor, _]) = &self.bounds {
@@ -176,7 +179,10 @@ impl WallClocks {
             Some([_, ceiling]) if wall > ceiling.most(moment) => ceiling,
             _ => return (NotAhead(wall), NotBehind(wall)),
         };
-        let (least, most) = (theirs.least(moment), theirs.most(moment));
+        let (mut least, most) = (theirs.least(moment), theirs.most(moment));
+        if self.leapt.is_some_and(|at| theirs.asked < at) {
+            least = least.max(self.before_leap.min(most));
+        }
         let missed = self.frozen.unwrap_or_default().1.as_millis() as u64;
         match self.is_outvoted(now, [least, most]) {
             true => (NotAhead(least), NotBehind(most)),
@@ -256,6 +262,18 @@ mod tests {
                 assert!(judging.0 <= wall(NOW, 0) && setting.0 >= wall(NOW, 0));
                 assert!(own == 0 || setting.0.0 - judging.0.0 <= 1);
             }
+        }
+    }
+
+    #[test]
+    fn a_leap_that_older_grants_outvote_takes_the_time_of_judging_no_further_back() {
+        let mut clocks = WallClocks::default();
+        let (lease_from, shown) = (Some(at(NOW)), wall(NOW, 0));
+        clocks.granted(&Grant { lease_from, voters: 1, wall: shown, ..Grant::default() }, at(NOW));
+        for leap in [0, 2000] {
+            let now = Now { moment: at(NOW + 90), wall: wall(NOW + 90, leap) };
+            clocks.follow_own(now);
+            assert_eq!(clocks.read(now).0.0, wall(NOW + 90, 0));
         }
     }
 

@@ -174,6 +174,13 @@ impl Context {
         self.now + self.missed.total()
     }
 
+    /// Sets the times by which keys expire. None is judged by an earlier one than has passed in the map.
+    #[inline]
+    pub fn set_walls(&mut self, wall: NotAhead, expiry_from: NotBehind) {
+        (self.wall.0, self.expiry_from) = (wall.0.max(self.map.passed_here()), expiry_from);
+        self.cutoff.follow_walls([self.wall.0, expiry_from.0], self.now, self.shown());
+    }
+
     /// Whether the cutoff has passed a write with this stamp.
     #[inline]
     pub fn is_overdue(&self, stamp: Moment) -> bool {

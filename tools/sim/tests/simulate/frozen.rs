@@ -302,6 +302,48 @@ fn the_first_seeds_pass_with_freezes() {
     assert_passes(30 * Theme::TURNS.len() as u64, |seed| Plan::random(seed).with_freezes());
 }
 
+/// Where nothing expires, a leap of the wall clock makes no write overdue, and so hides no other rule.
+#[test]
+fn they_also_pass_with_freezes_and_no_expiry() {
+    assert_passes(15 * Theme::TURNS.len() as u64, |seed| {
+        let mut plan = Plan::random(seed).with_freezes();
+        (plan.load.expiring_percent, plan.load.campaigns, plan.load.audiences) = (0, false, false);
+        plan
+    });
+}
+
+/// A steward is frozen with writes that have their proofs, five times. Its wall clock leaps as it wakes, and the
+/// coordinators' show the same time, since they were frozen with it. The pool and the other nodes are heard later.
+pub fn frozen_with_proven_writes(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
+    plan.setup.latency = MILLI;
+    plan.load = Load { keys: 150, hot_keys: 150, rate: 20, span: 20 * SECOND, ..plan.load };
+    (plan.load.write_percent, plan.load.expiring_percent) = (0, 100);
+    let (stops, stop) = (5 * MILLI, 2 * SECOND);
+    let hold = |way, span| Fault::Hold { others: Hosts::SERVERS, way, span };
+    let mut acts = vec![
+        (stops - MILLI, Who::Subject, hold(Way::In, MILLI + stop)),
+        (stops, Who::Subject, Fault::Freeze(stop)),
+        (stops, Who::Subject, cut(Hosts::NODES, Way::In, stop / MILLI + 10)),
+        (stop, Who::Subject, hold(Way::Out, stops + 10 * MILLI)),
+    ];
+    acts.extend(Hosts::COORDINATORS.iter().map(|it| (stops, Who::Host(it), Fault::Freeze(stop))));
+    let writes = Fault::Rush { span: stops, gap: 100 * MICRO, batch: 1, write_percent: 100 };
+    let reads = Fault::Rush { span: SECOND, gap: 10 * MILLI, batch: 20, write_percent: 0 };
+    for node in (0..plan.setup.nodes).map(|n| Who::Host(Host::Node(n))) {
+        acts.extend([(0, node, writes), (stops + stop, node, reads)]);
+    }
+    plan.scenes = Vec::from_iter((0..5).map(|nth| at(300 + 4000 * nth, Who::Owner, &acts)));
+    plan
+}
+
+#[test]
+fn no_write_is_dated_after_it_has_ended() {
+    assert_reaches(&["UNKNOWN"], 24, frozen_with_proven_writes);
+    assert_all_pass(0..24, 2, |seed| run(&frozen_with_proven_writes(seed), false));
+}
+
 /// Other scripts with freezes run without the rule that a leap of the wall clock ends a lease.
 #[test]
 fn further_seeds_pass_with_freezes_and_every_rule() {

@@ -14,8 +14,8 @@ use crate::frozen::{
     frozen_among_old_servers, frozen_direct_reader, frozen_giver, frozen_in_a_move,
     frozen_just_before_own_writes, frozen_owner, frozen_past_expiry, frozen_past_limits,
     frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
-    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, guest_frozen_with_the_pool,
-    lost_invalidation, steward_frozen_with_the_pool,
+    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, frozen_with_proven_writes,
+    guest_frozen_with_the_pool, lost_invalidation, steward_frozen_with_the_pool,
 };
 use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, moved_with_many_ids,
@@ -340,6 +340,7 @@ rules! {
     final_when_published: FinalWhenPublished, expiry::lagging_with_late_changes;
     wall_bound: WallBound, frozen_reader_of_expired_keys;
     renew_after_leap: RenewAfterLeap, guest_frozen_with_the_pool;
+    cutoff_after_leap: CutoffAfterLeap, frozen_with_proven_writes;
     missed_time: MissedTime, frozen_past_limits;
     proof_for_writes: ProofForWrites, frozen_just_before_own_writes;
     time_from_pool: TimeFromPool, frozen_with_coordinators;

@@ -110,10 +110,13 @@ pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
 
 /// Runs a plan with some rules switched off. A wall clock here always leaps at the end of a freeze, which a
 /// real one need not. So no node takes that hint, or it would hide every other rule about freezes.
+/// Only where writes depend on the wall clock does its leap make them overdue.
 pub fn run_without(rules: impl IntoIterator<Item = Rule>, plan: &Plan) -> Report {
     let mut acts = plan.scenes.iter().flat_map(|scene| &scene.acts);
     let freezes = acts.any(|act| matches!(act.2, Fault::Freeze(_)));
-    switch_off(rules.into_iter().chain(freezes.then_some(Rule::RenewAfterLeap)));
+    let expires = plan.load.expiring_percent > 0 || plan.load.campaigns || plan.load.audiences;
+    let hints = [(Rule::RenewAfterLeap, freezes), (Rule::CutoffAfterLeap, freezes && !expires)];
+    switch_off(rules.into_iter().chain(hints.iter().filter(|it| it.1).map(|it| it.0)));
     let report = run(plan, false);
     switch_off(None);
     report
