@@ -27,3 +27,4 @@ These bugs are about wrong clocks, frozen machines and expiry.
 | [returning-clock-looks-like-a-freeze](returning-clock-looks-like-a-freeze.md) | 2027-01-10 | The return of a server with a fast clock made every node refuse writes. |
 | [server-frozen-with-the-writer](server-frozen-with-the-writer.md) | 2027-01-10 | A memory server that was frozen with a node hid the freeze. |
 | [late-replies-look-like-a-freeze](late-replies-look-like-a-freeze.md) | 2027-01-10 | Drift behind late replies passed for a freeze, and keys expired early. |
+| [write-dated-after-its-end](write-dated-after-its-end.md) | 2027-01-10 | A thawed steward dated a write by a wall time after its `UNKNOWN`, so its key lived too long. |
