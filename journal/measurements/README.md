@@ -77,3 +77,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [a-stewards-ceiling](a-stewards-ceiling.md) | 2027-01-10 | What writes waited for on 75 machines: three traps, and no common ceiling. |
 | [what-requests-cost](what-requests-cost.md) | 2027-01-10 | Each workload and caller beside Valkey, a put beside its floor, savings that did not show, and what holds `ycsb-a`. |
 | [breaking-sync-and-sets](breaking-sync-and-sets.md) | 2027-01-10 | Four ways in which `sync` succeeded for a copy that differed or would, why it was slow, and what held. |
+| [breaking-patience](breaking-patience.md) | 2027-01-10 | Whether aged writes, a lease for each claim and a Redis port that drives its node keep the promises, and how often a double failure on noisy links gives `UNKNOWN`. |
