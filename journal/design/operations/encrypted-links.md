@@ -88,7 +88,7 @@ So the whole file is a secret too, and a dialer that a plain server refuses trie
 
 To `load` and the other commands, SIGHUP means that the terminal has closed. They read their file five times a second instead.
 
-systemd's `LoadCredential` copies a file only at the start, so the units now copy it themselves, at a reload too. They were checked with `systemd-analyze verify`, and not on a booted host.
+systemd's `LoadCredential` copies a file only at the start, so the units now copy it themselves, at a reload too. All but the coordinator's were checked with `systemd-analyze verify`, and none on a booted host.
 
 ## The admin secret
 
