@@ -156,7 +156,10 @@ pub fn a_stale_table_undoes_nothing(release: Release) {
 }
 
 pub fn its_tables_stay_wide_through_a_repair_and_turn_narrow_as_they_grow(release: Release) {
-    let mut local = release.cluster_with("pooled", |spec| spec.expected_keys = Some(40_000));
+    // A smaller pool would not afford narrow tables.
+    let mut local = release.cluster_with("pooled", |spec| {
+        (spec.expected_keys, spec.memory) = (Some(40_000), 512 << 20);
+    });
     let mut stored = Stored::fill(&local, release);
     upgrade(&mut local, release);
     let are_all = |local: &Local, layout| {
