@@ -122,7 +122,7 @@ fn no_row_takes_a_counter_a_field_or_its_expiry_in_silence() {
     assert_eq!(ask::<[i64; 2]>(&local, "HPEXPIRETIME caps FIELDS 2 a b"), [-1, FAR as i64]);
     let sparse = json!({"key": "caps", "fields": {"a": 3}}).to_string();
     assert!(succeeds(&mut load(&local, "", sparse)).contains("loses the field"));
-    assert!(succeeds(&mut load(&local, "", "key,value\ncaps,1\n")).contains("a string and a hash"));
+    assert!(succeeds(&mut load(&local, "", "key,value\ncaps,1\n")).contains("changes its type"));
 }
 
 #[test]
