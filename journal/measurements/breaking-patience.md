@@ -19,6 +19,8 @@ The same check found [a write that was dated after its end](../bugs/clocks/write
 | 40 s of pipelines of 200 commands on each Redis port, beside 1,157 long commands and stalled readers | No error and no eviction. The longest pipeline took 45 ms. |
 | The same with 18 pauses of up to 2.2 s. The added load of gets ended at its first error. | No wrong answer in 1.6 million increments. One whole pipeline took 5.4 s, and its own node may have been paused. |
 
+Three further runs ended early or never formed a cluster. In the one that was examined, a memory server had stopped because its slow false clock went back, which a real one never does. `clocks.c` is mended.
+
 ## A double failure on full and noisy links
 
 A node, a server and the leader die in an overload of servers that carry 20 MB/s. Other nodes' clients can then get `UNKNOWN`, which is a known issue.
@@ -26,7 +28,7 @@ A node, a server and the leader die in an overload of servers that carry 20 MB/s
 | Where | With patience | Without |
 |---|---|---|
 | Real processes, round trips of 4 ms and 40 at p99 | 3 of 16 runs, with 1, 3 and 201 writes | 2 of 10, with 1 and 8, in a build from before that day's other changes |
-| The simulator's cloud network | 2 of 12 seeds | The same 2 |
-| The simulator's crowded network | 9 of 12 seeds | Not measured |
+| The simulator's cloud network | 2 of 12 seeds | The same 2, of 11 |
+| The simulator's crowded network | 8 of 12 seeds. Two more ended on a late `TRYAGAIN`. | Not measured |
 
-So patience is not the cause, though these few runs cannot show that it adds nothing. On the cloud network, both writes were made over half a second before the deaths, and so had too little time left for a failover.
+So patience is not the cause, though these few runs cannot show that it adds nothing. On the cloud network, both writes were made over half a second before the deaths, and probably had too little time left for a failover.
