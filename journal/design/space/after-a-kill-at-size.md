@@ -49,11 +49,14 @@ The late stewards were those whose memory had no room for all their lists. They 
 An urgent walk is assured a pace that may be more than the thread can do, and a round makes up for 100 ms of lost time. Nothing else ended its part of a turn, so each long turn earned a longer one.
 A write takes several turns, and each turn's own budget for writes was spent before they began.
 
+A second run, also before these changes, was worse. Sixteen stewards walked at once, the pool was `Tight` for 30 s, and seven live stewards were evicted for turns of about a second.
+Each was among those that walked most in the samples round its eviction. In a shortage a walk is assured 320,000 pages a second, and 100 ms of that takes 0.8 s. We have no profile of such a turn.
+
 A walk now stops after 2.5 ms of a turn, and goes on in the next. It still gets all the time that requests leave. In a test where a page takes 1 ms, one turn had walked all 1,024 pages, and now walks at most 4.
 
 ## What is left
 
 - **A steward does not refuse a write because its own turns are long.** It goes by the pool's round trip. We removed the cause of long turns that we saw, and another would give `UNKNOWN` again.
 - Relocations still go ahead of clients' writes in the log, so a burst of them can have writes refused.
-- Only memory avoids the walks. Lists take about 20 bytes a key, and get three quarters of what the index and a tenth of the budget leave.
+- Only memory avoids the walks. Lists take about 20 bytes a key, and get three quarters of what the index, ids and a tenth of the budget leave. With 1.6 GB, stewards of over 440 shards (27M keys) lacked some. A walk holds up all freeing, and takes longer now that it gives way.
 - An heir's loader and its walk go through its shards in different orders, so some pages are probably fetched twice. That heir received about 7,300 pages a second more than before, and walked 5,500.
