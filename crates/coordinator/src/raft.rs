@@ -39,6 +39,11 @@ impl fmt::Display for Logged {
     }
 }
 
+/// About what an entry takes on a link.
+pub fn bytes_of(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(Logged(decision)) = &entry.payload { decision.bytes() } else { 0 }
+}
+
 /// The first entry of every log. It names no address and no creator, so it is the same everywhere,
 /// and a coordinator with an empty folder can write it without creating anything.
 pub fn first_entry(voters: u8) -> Entry {

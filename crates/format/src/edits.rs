@@ -11,7 +11,7 @@
 //! So a field that a later release adds is in no edit until it changes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,12 +36,16 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// Appends a heading and an edit, unless there is no edit.
+#[inline]
 pub fn part(heading: impl Serialize, out: &mut Vec<u8>, edit: impl FnOnce(&mut Vec<u8>) -> bool) {
     let start = out.len();
-    append(&heading, out);
+    // Most parts are unchanged, so the heading is encoded only afterwards.
     if !edit(out) {
-        out.truncate(start);
+        return out.truncate(start);
     }
+    let length = out.len() - start;
+    append(&heading, out);
+    out[start..].rotate_left(length);
 }
 
 /// Records a value that is only ever replaced.
@@ -55,6 +59,7 @@ pub fn whole<T: PartialEq + Clone + Serialize>(new: &T, shadow: &mut T, out: &mu
 }
 
 /// What stands for a field's name. It is never zero.
+#[inline]
 pub fn field(name: &str) -> u32 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32 >> 4 | 1
 }
@@ -138,6 +143,90 @@ where
                 _ => return None,
             }
         }
+    }
+}
+
+/// A large map that is compared with its shadow only in the rows that were touched. Its edits are those of any map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Watched<K: Ord, V> {
+    rows: BTreeMap<K, V>,
+    /// `None` if any row may have changed, and so for good in a copy that only replays.
+    #[serde(skip, default = "Option::default")]
+    touched: Option<BTreeSet<K>>,
+}
+
+impl<K: Ord + Copy, V> Watched<K, V> {
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.touch(*key).get_mut(key)
+    }
+
+    pub fn insert(&mut self, key: K, row: V) {
+        self.touch(key).insert(key, row);
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        self.touch(*key).remove(key);
+    }
+
+    fn touch(&mut self, key: K) -> &mut BTreeMap<K, V> {
+        self.touched.iter_mut().for_each(|touched| _ = touched.insert(key));
+        &mut self.rows
+    }
+}
+
+impl<K: Ord, V> Default for Watched<K, V> {
+    fn default() -> Self {
+        Self { rows: BTreeMap::new(), touched: None }
+    }
+}
+
+impl<K: Ord, V> Deref for Watched<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.rows
+    }
+}
+
+/// This touches every row.
+impl<K: Ord, V> DerefMut for Watched<K, V> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.touched = None;
+        &mut self.rows
+    }
+}
+
+impl<K: Ord, V: PartialEq> PartialEq for Watched<K, V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.rows == other.rows
+    }
+}
+
+impl<K: Ord, V: Eq> Eq for Watched<K, V> {}
+
+impl<K, V> Editable for Watched<K, V>
+where
+    K: Ord + Copy + Serialize + DeserializeOwned,
+    V: Editable + Default,
+{
+    fn record(&mut self, shadow: &mut Self, out: &mut Vec<u8>) -> bool {
+        let is_known = shadow.touched.replace(BTreeSet::new()).is_some();
+        let Some(touched) = self.touched.replace(BTreeSet::new()).filter(|_| is_known) else {
+            return self.rows.record(&mut shadow.rows, out);
+        };
+        let take_touched = |rows: &mut BTreeMap<K, V>| {
+            BTreeMap::from_iter(touched.iter().filter_map(|key| rows.remove_entry(key)))
+        };
+        let (mut new, mut old) = (take_touched(&mut self.rows), take_touched(&mut shadow.rows));
+        let differs = new.record(&mut old, out);
+        self.rows.extend(new);
+        shadow.rows.extend(old);
+        differs
+    }
+
+    fn replay(&mut self, edits: &mut &[u8]) -> Option<()> {
+        self.deref_mut().replay(edits)
     }
 }
 
@@ -295,14 +384,14 @@ mod tests {
         set: Tracked<BTreeSet<u8>>,
         list: Tracked<Vec<u8>>,
         plain: BTreeMap<u8, u64>,
-        inner: BTreeMap<u8, Book>,
+        inner: Watched<u8, Book>,
     }
 
     editable!(Book { whole: title; in_parts: queue, set, list, plain, inner; });
 
     fn change(book: &mut Book, rng: &mut fastrand::Rng) {
         let n = rng.u8(..4);
-        match rng.u8(..14) {
+        match rng.u8(..16) {
             0 => book.title = n,
             1 | 2 => book.queue.push_back(n),
             3 => drop(book.queue.pop_front()),
@@ -312,9 +401,34 @@ mod tests {
             7 => book.list.set(n.into(), Some(rng.u8(..2))),
             8 => drop(book.plain.insert(n, rng.u64(..2))),
             9 => drop((book.plain.remove(&n), book.inner.remove(&n))),
-            10 => drop(book.inner.insert(n, Book::default())),
+            10 => book.inner.insert(n, Book::default()),
+            11 | 12 => book.inner.get_mut(&n).into_iter().for_each(|it| change(it, rng)),
             _ => change(book.inner.entry(n).or_default(), rng),
         }
+    }
+
+    #[test]
+    fn a_change_to_one_row_of_a_large_map_looks_at_no_other() {
+        #[derive(Default)]
+        struct Looks(u32);
+
+        impl Editable for Looks {
+            fn record(&mut self, _: &mut Self, _: &mut Vec<u8>) -> bool {
+                self.0 += 1;
+                false
+            }
+
+            fn replay(&mut self, _: &mut &[u8]) -> Option<()> {
+                None
+            }
+        }
+
+        let [mut map, mut shadow]: [Watched<u8, Looks>; 2] = Default::default();
+        (0..3).for_each(|key| map.insert(key, Looks(0)));
+        map.record(&mut shadow, &mut Vec::new());
+        map.get_mut(&1);
+        map.record(&mut shadow, &mut Vec::new());
+        assert_eq!(Vec::from_iter(map.values().map(|it| it.0)), [1, 2, 1]);
     }
 
     #[test]

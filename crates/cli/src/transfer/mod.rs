@@ -24,7 +24,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use hotshard_client::{Config, Error, Pipeline, Store, Tuning};
+use hotshard_client::{Config, Error, Pipeline, Store, Trouble, Tuning};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::census::Counts;
@@ -71,7 +71,11 @@ impl Membership {
         let stores = stores.collect::<Result<Vec<_>, _>>()?;
         if let Some(late) = stores.iter().find(|store| !store.wait_ready(JOIN_PATIENCE)) {
             let hint = || "`hotshard status` may say why".to_owned();
-            bail!("cannot join the cluster: {}", late.last_dial_error().unwrap_or_else(hint));
+            let why = match late.status().trouble {
+                Some(Trouble::Release(why)) => why.to_string(),
+                _ => late.last_dial_error().unwrap_or_else(hint),
+            };
+            bail!("cannot join the cluster: {why}");
         }
         Ok(Guests(stores))
     }

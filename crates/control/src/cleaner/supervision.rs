@@ -106,7 +106,7 @@ impl Supervisor {
             (f64::from(view.map.settings.segment_bytes), view.state.holdings().count());
         let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
         let overdue = self.find_laggards(&mut backlog, view);
-        for (&id, victim) in victims {
+        for (&id, victim) in victims.iter() {
             let mover = view.stock.found().and_then(|found| found.mover(id));
             let mover_owes = mover.is_none_or(|mover| victim.is_owed_by(mover));
             let share =

@@ -56,7 +56,7 @@ impl Leader {
             Request::Finalize(version) if view.map.allows(version) => Ok(Progress::Done),
             Request::Finalize(version) => {
                 // One of an earlier release could never bring its index back.
-                let holders = view.state.index_holders().into_iter();
+                let holders = view.state.holders_at_stake().into_iter();
                 let holders = holders.filter_map(|id| view.roll.may_return(id, view.now));
                 let old = holders.filter(|it| !it.knows(version)).map(|it| it.address.clone());
                 match Vec::from_iter(old) {

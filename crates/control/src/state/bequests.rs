@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use hotshard_format::ids::{Epoch, Incarnation, ShardId};
 use hotshard_map::{Bequest, BequestKind, Mark, Placement, Shard, Stranded};
 
-use super::State;
+use super::{Homes, State};
 
 impl State {
     pub(super) fn bequeath(
@@ -89,6 +89,14 @@ impl State {
         let mut holders = self.map.index_holders();
         holders.extend(self.former_holders.values().map(|(holder, _)| *holder));
         holders
+    }
+
+    /// Those of them whose index is needed, or would be after the loss of one more server.
+    pub(crate) fn holders_at_stake(&self) -> BTreeSet<Incarnation> {
+        let map = &self.map;
+        let is_short = |id: &ShardId| Homes::of(&map.shards[id.index()].tables.replicas).short(map);
+        let former = self.former_holders.iter().filter(|(id, _)| is_short(id));
+        former.map(|(_, (holder, _))| *holder).chain(map.index_holders()).collect()
     }
 
     /// The tables may be lost before the heir has loaded them, however long that takes.

@@ -36,6 +36,13 @@ pub struct Decision {
     body: Bytes,
 }
 
+impl Decision {
+    /// About what it takes in the log. One that changes every shard takes megabytes.
+    pub fn bytes(&self) -> usize {
+        self.body.len()
+    }
+}
+
 impl State {
     pub fn is_base_of(&self, decision: &Decision) -> bool {
         self.checksum == decision.base

@@ -33,7 +33,7 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use hotshard_format::edits::Tracked;
+use hotshard_format::edits::{Tracked, Watched};
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::table::Geometry;
 use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
@@ -69,7 +69,7 @@ pub struct State {
     /// By segment id: the version that last sealed it.
     pub(crate) sealed_at: Tracked<Vec<MapVersion>>,
     keeping: Keeping,
-    pub(crate) victims: BTreeMap<SegmentId, Victim>,
+    pub(crate) victims: Watched<SegmentId, Victim>,
     pub(crate) tally: Tally,
     pub(crate) drained: Drained,
     pub(crate) crew: Crew,
@@ -78,7 +78,7 @@ pub struct State {
     /// The incarnations that answer at addresses which are not theirs in the map.
     pub(crate) sightings: BTreeMap<String, u64>,
     /// The steward that last handed each shard over.
-    givers: BTreeMap<ShardId, Incarnation>,
+    givers: Watched<ShardId, Incarnation>,
     /// Both replicas may lie in one rack, since there is no second one or it has too little room.
     pub(crate) racks_are_waived: bool,
     /// The most that each member adds to its batches' numbers.

@@ -148,8 +148,10 @@ impl State {
                 }
             }
         }
-        for (id, victim) in self.victims.iter_mut().take_while(|_| is_gone) {
-            paid.extend(victim.debts.remove(&giver).map(|_| *id));
+        if is_gone {
+            for (id, victim) in self.victims.iter_mut() {
+                paid.extend(victim.debts.remove(&giver).map(|_| *id));
+            }
         }
     }
 
@@ -186,7 +188,7 @@ impl State {
             self.note_forfeit();
         }
         // Sealing them anew voids the surveys for them, which are from before any was emptied.
-        for id in std::mem::take(&mut self.victims).into_keys() {
+        for id in std::mem::take(&mut *self.victims).into_keys() {
             self.map.globals.cleaning.withdrawn = self.next_version();
             self.seal(id);
         }

@@ -1,7 +1,7 @@
 //! A node falls silent while it has the last index of some shards.
 
 use hotshard_control::{LinkId, Progress, Refusal, Request};
-use hotshard_map::{BequestKind, Proposal, Renewal, ToCoordinator};
+use hotshard_map::{BequestKind, ClusterVersion, Proposal, Renewal, ToCoordinator};
 
 use crate::model::{Cluster, Node, Shape, ms};
 use crate::operators::accept_loss;
@@ -82,6 +82,23 @@ fn a_silent_node_is_waited_for_if_its_heirs_lose_the_tables_before_they_have_loa
 #[test]
 fn a_silent_node_is_waited_for_if_its_heirs_never_load_the_tables() {
     assert_is_waited_for_if_the_tables_are_lost_after(10_000);
+}
+
+#[test]
+fn an_upgrade_waits_for_a_silent_node_only_while_its_tables_lack_a_replica() {
+    let finalize = |cluster: &mut Cluster| {
+        let (next, now) = (ClusterVersion(ClusterVersion::LATEST.0 + 1), cluster.now);
+        cluster.control().request(Request::Finalize(next), now)
+    };
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(500));
+    cluster.nodes[0].running = false;
+    cluster.run(ms(5000));
+    assert_eq!(finalize(&mut cluster), Ok(Progress::Pending(0)));
+    let servers = cluster.status().memory_servers;
+    cluster.world.servers[0].answers = false;
+    cluster.within(ms(5000), |it| it.status().memory_servers < servers);
+    assert_eq!(finalize(&mut cluster), Err(Refusal::MayHoldIndexes(vec!["node-0".into()])));
 }
 
 #[test]

@@ -20,7 +20,7 @@ use super::Call;
 use super::ballot::Ballot;
 use super::client::Client;
 use super::pipeline::Pipeline;
-use crate::raft::{Snapshot, Types, Vote};
+use crate::raft::{Snapshot, Types, Vote, bytes_of};
 use crate::shared::Shared;
 use crate::store::Image;
 use crate::turns::NEGLIGIBLE;
@@ -29,8 +29,16 @@ use crate::turns::NEGLIGIBLE;
 const QUICK: Duration = Duration::from_millis(500);
 const WITH_SYNC: Duration = Duration::from_secs(2);
 const SNAPSHOT: Duration = Duration::from_secs(5);
-/// A snapshot gets another second for each of these.
-const SNAPSHOT_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A call gets another second for each of these that it carries.
+const BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+
+fn time_to_send(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
+}
+
+pub(super) fn time_for_entries(request: &AppendEntriesRequest<Types>) -> Duration {
+    time_to_send(request.entries.iter().map(bytes_of).sum())
+}
 
 type Called<T> = Result<T, RPCError<Types>>;
 
@@ -85,6 +93,7 @@ impl RaftNetworkV2<Types> for Caller {
         _: RPCOption,
     ) -> Called<AppendResult<Types>> {
         let limit = if request.entries.is_empty() { QUICK } else { WITH_SYNC };
+        let limit = limit + time_for_entries(&request);
         let result: StreamAppendResult<Types> = self.call(Call::Append(request), limit).await?;
         Ok(result.map_err(Into::into))
     }
@@ -153,7 +162,7 @@ impl RaftNetworkV2<Types> for Caller {
         cancel: impl Future<Output = ReplicationClosed> + OptionalSend + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let limit = SNAPSHOT + Duration::from_secs(image.len() as u64 / SNAPSHOT_BYTES_PER_SECOND);
+        let limit = SNAPSHOT + time_to_send(image.len());
         tokio::select! {
             answer = self.call(Call::Snapshot(vote, meta, image), limit) => Ok(answer?),
             closed = cancel => Err(closed.into()),

@@ -12,6 +12,7 @@ use openraft::raft::{AppendEntriesRequest, StreamAppendResult};
 use tokio::time::Instant;
 
 use super::client::{Client, Link};
+use super::network::time_for_entries;
 use super::{Answer, Call};
 use crate::connection::within;
 use crate::raft::Types;
@@ -22,7 +23,7 @@ const WINDOW: usize = 3;
 pub struct Pipeline<'a, S> {
     client: &'a mut Client,
     requests: S,
-    /// The link, while there are calls on it, and when each of those was sent.
+    /// The link, while there are calls on it, and when each of those is given up.
     busy: Option<(Link, VecDeque<Instant>)>,
     limit: Duration,
 }
@@ -35,35 +36,39 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
 
     /// The answer to the oldest call, or `None` after the last. It must not be called after an error.
     pub async fn next(&mut self) -> io::Result<Option<StreamAppendResult<Types>>> {
-        let (mut link, mut sent, mut request) = match self.busy.take() {
-            Some((link, sent)) => (link, sent, None),
+        let (mut link, mut due, mut request) = match self.busy.take() {
+            Some((link, due)) => (link, due, None),
             None => {
                 let Some(first) = self.requests.next().await else { return Ok(None) };
                 (self.client.lend().await?, VecDeque::new(), Some(first))
             }
         };
-        let left = self.limit.saturating_sub(sent.front().map_or(Duration::ZERO, Instant::elapsed));
+        let left = |due: &VecDeque<Instant>| due[0].saturating_duration_since(Instant::now());
         let exchange = async {
             loop {
                 if let Some(request) = request.take() {
                     self.client.may_deal()?;
-                    sent.push_back(Instant::now());
-                    link.connection.send(&Call::Append(request)).await?;
+                    // Its bytes follow those of the calls before it.
+                    let now = Instant::now();
+                    let without_bytes = (now + self.limit).max(due.back().copied().unwrap_or(now));
+                    let own = without_bytes + time_for_entries(&request);
+                    due.push_back(own);
+                    within(own - now, link.connection.send(&Call::Append(request))).await?;
                 }
                 tokio::select! {
                     biased;
-                    answer = link.connection.receive::<Answer<_>>() => break answer,
-                    Some(next) = self.requests.next(), if sent.len() < WINDOW => request = Some(next),
+                    answer = within(left(&due), link.connection.receive::<Answer<_>>()) => break answer,
+                    Some(next) = self.requests.next(), if due.len() < WINDOW => request = Some(next),
                 }
             }
         };
-        let answer = within(left, exchange).await;
+        let answer = exchange.await;
         let answer = self.client.accept(&link, answer)?;
         self.client.may_deal()?;
-        sent.pop_front();
-        match sent.is_empty() {
+        due.pop_front();
+        match due.is_empty() {
             true => self.client.give_back(link),
-            false => self.busy = Some((link, sent)),
+            false => self.busy = Some((link, due)),
         }
         answer.map(Some).map_err(io::Error::other)
     }

@@ -16,7 +16,7 @@ use tokio::time::{Duration, Instant};
 
 use super::disk::{Change, Contents, Disk, Notes};
 use crate::Monitor;
-use crate::raft::{Entry, LogId, Types, Vote};
+use crate::raft::{Entry, LogId, Types, Vote, bytes_of};
 use crate::stamps::{HostStamp, Stamp, position};
 use crate::takeover::Takeover;
 
@@ -26,6 +26,8 @@ const BACKLOG: usize = 1024;
 const LONGEST_CALM: Duration = Duration::from_secs(5);
 /// How long the last changes may take before the process goes on without them. None has been acknowledged.
 const LAST_WRITES: Duration = Duration::from_secs(1);
+/// A call to another coordinator takes no further entry once it has this much, so a cut link costs little.
+const CALL_BYTES: usize = 1 << 20;
 
 type Job = (Change, IOFlushed<Types>);
 
@@ -253,6 +255,16 @@ impl RaftLogReader<Types> for Log {
         let contents = self.0.contents.lock();
         let from_start = contents.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
         let wanted = from_start.take_while(|(index, _)| range.contains(index));
+        Ok(wanted.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (contents, mut bytes) = (self.0.contents.lock(), 0);
+        let wanted = contents.entries.range(start..).take_while(|(index, entry)| {
+            let has_room = bytes < CALL_BYTES;
+            bytes += bytes_of(entry);
+            has_room && **index < end
+        });
         Ok(wanted.map(|(_, entry)| entry.clone()).collect())
     }
 

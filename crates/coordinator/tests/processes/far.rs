@@ -1,4 +1,4 @@
-//! Coordinators with a long round trip between them.
+//! Coordinators with a long round trip or a narrow link between them.
 
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -9,18 +9,28 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
+use crate::admin::memory_server;
 use crate::group::{Group, Launch, eventually};
+use crate::majority::formed;
 use crate::node::{Node, Witness};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
 
+/// What a proxy does to each direction of each connection.
+#[derive(Clone, Copy)]
+struct Path {
+    delay: Duration,
+    for_each_byte: Duration,
+}
+
 /// Returns when `from` has ended and all its bytes have been passed on.
-async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, by: Duration) {
+async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, path: Path) {
     let (sender, mut late) = mpsc::unbounded_channel();
     let reading = async move {
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, mut sent) = (vec![0; 1 << 16], Instant::now());
         while let Ok(length @ 1..) = from.read(&mut buffer).await {
-            sender.send((Instant::now() + by, buffer[..length].to_vec())).ok();
+            sent = sent.max(Instant::now()) + path.for_each_byte * length as u32;
+            sender.send((sent + path.delay, buffer[..length].to_vec())).ok();
         }
     };
     let writing = async {
@@ -34,7 +44,7 @@ async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, by: Duration) {
     tokio::join!(reading, writing);
 }
 
-async fn relay(near: TcpStream, target: String, each_way: Duration) -> io::Result<()> {
+async fn relay(near: TcpStream, target: String, each_way: Path) -> io::Result<()> {
     let far = TcpStream::connect(target).await?;
     near.set_nodelay(true).and(far.set_nodelay(true))?;
     let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
@@ -47,13 +57,17 @@ async fn relay(near: TcpStream, target: String, each_way: Duration) -> io::Resul
 /// It has one thread. If it started some for each connection, a busy machine would get to each only after
 /// its caller had given up and dialled again.
 pub fn proxy(round_trip: Duration, target: impl Fn() -> String + Send + 'static) -> String {
+    proxy_on(Path { delay: round_trip / 2, for_each_byte: Duration::ZERO }, target)
+}
+
+fn proxy_on(path: Path, target: impl Fn() -> String + Send + 'static) -> String {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let accepting = async move {
         loop {
             if let Ok((near, _)) = listener.accept().await {
-                tokio::spawn(relay(near, target(), round_trip / 2));
+                tokio::spawn(relay(near, target(), path));
             }
         }
     };
@@ -61,10 +75,8 @@ pub fn proxy(round_trip: Duration, target: impl Fn() -> String + Send + 'static)
     address
 }
 
-#[test]
-fn a_commit_that_follows_another_takes_one_round_trip() {
-    let (mut group, mut witness) = (Group::new(3), Witness::default());
-    let detour = |target: String| proxy(ROUND_TRIP, move || target.clone());
+fn start_apart(group: &mut Group, path: Path) {
+    let detour = |target: String| proxy_on(path, move || target.clone());
     let detours: Vec<String> = group.addresses.iter().cloned().map(detour).collect();
     for id in 0..3 {
         group.skip_syncs(id);
@@ -73,6 +85,24 @@ fn a_commit_that_follows_another_takes_one_round_trip() {
         group.processes[id] = Some(Launch { coordinators, ..group.launch(id) }.spawn());
     }
     group.all_serve();
+}
+
+#[test]
+fn an_entry_that_changes_every_shard_crosses_a_narrow_link() {
+    for delay in [Duration::ZERO, ROUND_TRIP / 2] {
+        let mut group = Group::new(3);
+        (group.cluster.shards, group.cluster.first_buckets) = (1 << 16, 1);
+        group.cluster.servers = vec![group.spare_address(0), group.spare_address(1)];
+        let _servers = Vec::from_iter(group.cluster.servers.iter().map(|it| memory_server(it)));
+        start_apart(&mut group, Path { delay, for_each_byte: Duration::from_micros(1) });
+        formed(&group);
+    }
+}
+
+#[test]
+fn a_commit_that_follows_another_takes_one_round_trip() {
+    let (mut group, mut witness) = (Group::new(3), Witness::default());
+    start_apart(&mut group, Path { delay: ROUND_TRIP / 2, for_each_byte: Duration::ZERO });
     witness.commit(&group);
     eventually("three in a row are that quick", || {
         let mut node = Node::join(&group).stay(&group);

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use hotshard_format::ids::MapVersion;
 use hotshard_format::lateness::{ROUNDS, most_within};
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, Strain, Survey, ToCoordinator};
+use hotshard_map::{
+    Applicant, ClusterVersion, Reach, Renewal, Report, Strain, Survey, ToCoordinator,
+};
 
 use super::Node;
+use super::trouble::Trouble;
 use crate::context::Context;
 use crate::pace::Every;
 
@@ -112,11 +116,14 @@ impl Node {
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
         self.reporter.time_pool_round(self.pool_round_began, self.poll_due, ctx.now);
+        // The cluster's version never falls. A node that it has left behind would be sent the map on each new link.
+        let is_left_behind =
+            matches!(self.refusal, Some(Trouble::Release(it)) if it.0 > ClusterVersion::LATEST);
         let renewal = Renewal {
             member: ctx.is_member().then_some(ctx.me),
             cluster: ctx.map.settings.cluster,
             sent: ctx.now,
-            have: ctx.map.version,
+            have: if is_left_behind { MapVersion(u64::MAX) } else { ctx.map.version },
             settled: ctx.pool.settled(&ctx.map),
             grace: self.health.grace(),
             ..Renewal::default()

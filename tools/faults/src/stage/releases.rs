@@ -87,6 +87,9 @@ impl Stage {
         let address = self.cluster.process(id.0, id.1).address.to_string();
         let members = self.cluster.status()?["node_list"].to_string();
         ensure!(!members.contains(&address), "{} has joined all the same", name(id));
+        let said = fs::read_to_string(&log)?;
+        let since = said.split_once("start release").unwrap_or_default().1;
+        ensure!(!since.contains("makes no sense"), "{} buries its reason; see {log:?}", name(id));
         self.harm(&[id], Harm::Killed)?;
         self.install(id, Release::Next)
     }
