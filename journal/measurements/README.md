@@ -76,3 +76,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [a-tenth-of-the-data](a-tenth-of-the-data.md) | 2027-01-10 | Each step of the run with 4 billion keys, rehearsed with 4 bidders. |
 | [a-stewards-ceiling](a-stewards-ceiling.md) | 2027-01-10 | What writes waited for on 75 machines: three traps, and no common ceiling. |
 | [what-requests-cost](what-requests-cost.md) | 2027-01-10 | Each workload and caller beside Valkey, a put beside its floor, savings that did not show, and what holds `ycsb-a`. |
+| [breaking-decisions-and-upgrades](breaking-decisions-and-upgrades.md) | 2027-01-10 | Whether the map survives failing leaders and mixed releases, why large entries never arrived, and why an upgrade waited for a dead host. |

@@ -382,7 +382,7 @@ impl Pending {
             );
             state.victims.get(id).is_some_and(|victim| victim.queued == *queued)
         });
-        for (id, victim) in &state.victims {
+        for (id, victim) in state.victims.iter() {
             self.victims.entry(*id).or_insert((victim.queued, (0..SHARDS).map(ShardId).collect()));
         }
     }
