@@ -38,7 +38,13 @@ Each cell has the most puts of a loader over the least, in six seeds of 3 s. The
 The last but one is a little more even. It was not kept, since one narrow origin lowers a plain mean, and no run had such an origin.
 Our first guess was blame alone. It left the leader's lead, because of the second cause.
 
-On one quiet machine, ten nodes loaded 4M small keys in 1.7 to 2.0 s with the rule, and in 1.6 to 1.9 s without. **It has not run on separate machines.**
+**Where all stewards are alike, it makes a load up to 8% slower.** These are seconds on one quiet machine, where loaders already ended together. It has not run on separate machines.
+
+| Load | Before | With the rule |
+|---|---|---|
+| 4M small keys, ten nodes | 1.6 to 1.9 | 1.7 to 2.0 |
+| 12M keys, ten nodes | 4.54, 4.43, 4.54 | 4.66, 4.88 |
+| 12M keys, four nodes | 9.34, 9.56, 10.70 | 9.45, 9.52, 10.82 |
 
 ## What is left
 

@@ -45,6 +45,16 @@ Reports already left the sleep out, and now all use that figure. It was on in th
 
 ## What is left
 
-**Walks must be rarer, or be made ahead of need.** They cost most of the tail. A steward has lists for about a thirteenth of its records there, by its budget, and one victim with no list has it count its whole index anew.
+**Walks must be rarer, or be made ahead of need.** Short memory costs most of the tail. A steward has lists for about a thirteenth of its records there, by its budget, and one victim with no list has it count its whole index anew.
 A walk that only renews the lists of the next victims could run all the time at a tenth of the pace, with no deadline.
-Commit 65de53da has a switch that gives a walking pass two to eight times as long. It was not run.
+
+More time than the deadline is not enough. Commit 65de53da has these switches, on top of the weight and the shorter rest. No update failed, and the vCPUs waited up to 1.3 s in a group.
+
+| A walking pass gets | Updates' p99 in ms, with a weight of 8 | With 16 |
+|---|---|---|
+| Its deadline, with no weight and the usual rest | 81, 123 | |
+| Twice as long | 179, 91 | 72, 54 |
+| Four times | 96, 32 | 43, 78 |
+| Eight times | | 83, 31 |
+
+So walks may not be the whole tail. With short memory, the records of pooled shards also move by way of key queues, and shards are still changing their placement. We did not tell these apart.
