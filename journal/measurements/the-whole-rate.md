@@ -8,3 +8,98 @@ Do 40 bidders complete 25M lookups and 3M updates a second over a billion keys o
 At 20M, does the loss of a node and a server fail no update? If not, what is the highest rate with no failed request?
 
 One machine has neither the cores nor the memory to say. The smallest cluster that can has the brief's 40 bidders, and 32 servers, since one lent link carries about 300 MB/s.
+
+## The answer
+
+**All three are missed. The first run completed 98.7% of the lookups and 99.8% of the updates at 25M, where Valkey completed 88.5% of each. The second completed 89.6% and 98.1%.** No answer was wrong in any run, and 100M keys were read back after each kill.
+
+- **Some request failed at every rate from 4M on.** In the first run, up to 14M, all failures of a rate were at one bidder. Valkey failed none up to 20M, since its generators queue what hotshard refuses.
+- **The p99 is not half of Valkey's at 25M,** since over 1% of the auctions failed. At 14M and 20M the first run's was a sixth of Valkey's or less. At 4M and 8M, Valkey's was the lower.
+- **The kill failed 1.3% of the updates in the first run, and 30% in the second,** in which seven live stewards were evicted and no put was stored for about 30 s.
+
+Each figure is from one run. Times are in ms unless marked, pairs are p50 and p99, and a failed request counts as 2 s.
+
+## Set-up
+
+Bidders had 4 virtual cores (AMD EPYC), 32 servers had 5, and three coordinators 4. Traffic went through tunnels on those cores, so speeds vary by up to twice. hotshard's links were encrypted, and Valkey's were not.
+With all at once, a bidder read 312 to 637 MB/s and wrote 248 to 316. An idle round trip took 1.4 to 3.0, and 4 to 17 at p99.
+
+| Run, in their order | Commit | Keys | Taken by the host from the median server, and the worst bidder, at 25M |
+|---|---|---|---|
+| First | `c29ac494` | 1,000M | 0.16 and 0.6 cores |
+| Valkey 9.1, with 64 primaries and `--gather-us 8000` | The same | 1,000M | 0.12 and 0.7 |
+| Second | `52d108af`, with a rule for the period that was not kept | 1,000M | 0.44 and 1.5 |
+| Short | `78718022`, without that rule | 250M | H4STOLEN |
+
+```sh
+hotshard memory-server --memory 15000MiB --delay-us 10
+hotshard coordinator ... --nodes 40 --shards 16384 --segment-size 16MiB --expected-keys 1000000000
+hotshard bench generator tiny-values --keys 1G --node-memory 1600MB --load-window 32768 --wake-cleaner \
+    --rates 4M,8M,14M,20M,25M,20M --durations 20,20,20,20,300,20 --kill-at 15 --kill-for 60 --read-back=100M ...
+```
+
+The pool was 64% live and about 95% used, and 36 bidders were stewards. The cleaner ran from 14M on, and at 25M it moved 1.1M records a second in the first run.
+The benchmark checked every value, audited the budgets, and checked the order of a sample to within 8 ms. No history was recorded for the independent checker.
+
+## Where the time goes
+
+| Load | Half of the bidders done | 90% | The last | A bidder's cores: computing, in the kernel, idle, taken by its host |
+|---|---|---|---|---|
+| First | 186 s | 213 s | 235 s | 0.8, 1.2, 1.7, 0.1 |
+| Second | 218 s | 261 s | 289 s | 0.7, 1.2, 1.8, 0.2 |
+| Valkey | 73 s | 74 s | 75 s | 0.3, 0.8, 2.8, 0.1 |
+
+The first load sent 19 GB out of each bidder, so links of 280 MB/s would allow 68 s. Its first 45 s went to the tables. It then stored 7M keys a second, with the median steward's thread 70% busy and the busiest 90%. The last loaders had got the least credit, or were on crowded hosts.
+In the second, a steward that lost 2 cores to its host held all loaders up for another 40 s. A server took its 15 GB in 7 to 28 s with several threads, against 31 to 57 s in the first run with one.
+
+| Offered | Run | Ping | Lookups completed | Auctions | The worst shift's p99 | Updates | Updates failed | Bidders with no failed auction | A bidder's cores, as above |
+|---|---|---|---|---|---|---|---|---|---|
+| 4M | First | 4.2, 29 | 99.9% | 22, 196 | 180 | 49, 279 | None | 39 | 0.5, 1.3, 1.9, 0.1 |
+| | Second | 4.5, 24 | 99.9% | 21, 118 | 131 | 51, 200 | 0.01% | 39 | 0.5, 1.3, 1.9, 0.1 |
+| | Valkey | 4.7, 28 | 100% | 17, 76 | 74 | 22, 100 | None | 40 | 0.3, 1.5, 1.8, 0.2 |
+| 8M | First | 4.2, 24 | 99.9% | 25, 137 | 210 | 56, 177 | 0.002% | 39 | 0.6, 1.3, 1.9, 0.1 |
+| | Second | 4.8, 24 | 98.9% | 25, failed | Failed | 59, 272 | 0.4% | 39 | 0.6, 1.3, 1.8, 0.2 |
+| | Valkey | 4.7, 24 | 100% | 18, 86 | 111 | 23, 124 | None | 40 | 0.3, 1.5, 1.8, 0.1 |
+| 14M | First | 4.6, 27 | 99.8% | 32, 142 | 142 | 76, 228 | 0.03% | 39 | 0.8, 1.3, 1.7, 0.1 |
+| | Second | 4.8, 28 | 98.0% | 31, failed | Failed | 81, failed | 1.3% | 31 | 0.8, 1.3, 1.6, 0.2 |
+| | Valkey | 4.9, 34 | 100% | 37, 1,958 | 1,229 | 27, 227 | None | 40 | 0.4, 1.4, 1.9, 0.1 |
+| 20M | First | 4.6, 27 | 99.7% | 38, 195 | 234 | 88, 348 | 0.2% | 37 | 0.9, 1.4, 1.5, 0.1 |
+| | Second | 4.9, 35 | 97.6% | 36, failed | Failed | 89, 758 | 0.9% | 31 | 0.9, 1.3, 1.6, 0.1 |
+| | Valkey | 5.1, 24 | 96.7%, the rest late | 49, 1,212 | 963 | 31, 285 | None | 40 | 0.5, 1.4, 1.8, 0.1 |
+| **25M, 300 s** | First | 5.0, 30 | **98.7%** | 49, failed | Failed | 100, 313 | 0.16% | 11 | 1.1, 1.4, 1.4, 0.1 |
+| | Second | 4.8, 32 | 89.6% | 123, failed | Failed | 91, failed | 1.9% | 0 | 1.0, 1.3, 1.5, 0.1 |
+| | Valkey | 4.8, 29 | 88.5% | 573, 2,736 | 3,146 | 35, failed | 11% | 0 | 0.5, 1.4, 1.9, 0.1 |
+H4ROWS
+
+**The limit.** An auction needs two round trips, which is 10 ms at these pings' median. But each trip waits for the slowest of about 15 servers, and a ping's p99 is 30. The links would allow about 100M lookups a second, at 170 bytes each.
+
+At 25M in the first run, a bidder's two threads took 0.66 and 0.39 of a core, and waited for one for 0.20 and 0.16 more. Its tunnel took 0.5. Neither thread has a function with over a tenth of its time.
+A server's thread took 0.34 of a core, and the leading coordinator 0.5. A Valkey host's four processes took 1.35. The pool was never `Tight`, no node was evicted, no server was set aside, and 530 shards moved.
+
+**Why the last were last.** Five bidders had 73% of the first run's failed auctions at 25M. Two lost up to 2 cores to their hosts at times. Three lost little, but seemed to have slow processors, and their pings took two to four times as long as the others'.
+They took that for late servers, and so hedged 12,000 to 44,000 reads a second where others hedged 2,000. The one that we followed also shed for 5 to 9 s at the start of each rate, until its reader was detached.
+All of Valkey's bidders failed alike, with requests that their generators never sent, since too many were under way or overdue. We take that for one primary that could not keep up.
+
+**Why the second run was worse.** Its hosts were more crowded. Besides, a round begins at most 2,048 keys, and the bidders that shed made 170 to 330 rounds a second, while those with 350 or more shed next to nothing.
+That commit no longer took a backlog for full frames, so by reading, nothing shortened the period. H4VERDICT
+
+## The kills at 20M
+
+| | First, 60 s | Second, 100 s | Short, 45 s |
+|---|---|---|---|
+| Lookups completed, over the whole run | 98.1% | 90.3% | H4A |
+| Updates failed | 2.3M | 80M | H4B |
+| Of those, `UNKNOWN` | 22,832 | 265,921 | H4C |
+| Live stewards evicted | None | 7 | H4D |
+| Repair | 87% done, at 221 MB/s | 93% done, and ended 10 s after the traffic | H4E |
+
+In the first run nearly all `UNKNOWN` came 5 to 8 s after the kill. A few stewards lacked the memory for the cleaner's lists, and walked their whole index three times in 3 s. Nothing was freed for 24 s, and repair's tail was tables, at 6 a second.
+
+In the second, 16 stewards walked at once and the queue grew to 1,277 victims. The evictions came 12 to 35 s after the kill. In five of the six that we looked at, the steward's thread ran for 0.9 s or more of that second while its host took little.
+So they were probably turns of over a second. We did not trace which work made them.
+
+## What stands in the way
+
+1. **A kill at this size can cascade.** Long turns and a burst of cleaning feed each other.
+2. **A slow bidder sheds its own auctions,** and no move relieves that. A rule of no failed request cannot hold on hosts that lose half their cores.
+3. **A load goes at the pace of its slowest steward,** and takes three times as long as Valkey's.
