@@ -11,9 +11,9 @@ One machine has neither the cores nor the memory to say. The smallest cluster th
 
 ## The answer
 
-**All three are missed. The first run completed 98.7% of the lookups and 99.8% of the updates at 25M, where Valkey completed 88.5% of each. The second completed 89.6% and 98.1%.** No answer was wrong in any run, and 100M keys were read back after each kill.
+**All three are missed. The first run completed 98.7% of the lookups and 99.8% of the updates at 25M, where Valkey completed 88.5% of each. The second completed 89.6% and 98.1%, and a short one with fewer keys 94.9% and 97.8%.** No answer was wrong in any run, and 100M keys were read back after each kill.
 
-- **Some request failed at every rate from 4M on.** In the first run, up to 14M, all failures of a rate were at one bidder. Valkey failed none up to 20M, since its generators queue what hotshard refuses.
+- **Some request failed at every rate from 4M on.** None did at 2M, which only the short run tried. In the first run, up to 14M, all failures of a rate were at one bidder. Valkey failed none up to 20M, since its generators queue what hotshard refuses.
 - **The p99 is not half of Valkey's at 25M,** since over 1% of the auctions failed. At 14M and 20M the first run's was a sixth of Valkey's or less. At 4M and 8M, Valkey's was the lower.
 - **The kill failed 1.3% of the updates in the first run, and 30% in the second,** in which seven live stewards were evicted and no put was stored for about 30 s.
 
@@ -29,7 +29,7 @@ With all at once, a bidder read 312 to 637 MB/s and wrote 248 to 316. An idle ro
 | First | `c29ac494` | 1,000M | 0.16 and 0.6 cores |
 | Valkey 9.1, with 64 primaries and `--gather-us 8000` | The same | 1,000M | 0.12 and 0.7 |
 | Second | `52d108af`, with a rule for the period that was not kept | 1,000M | 0.44 and 1.5 |
-| Short | `78718022`, without that rule | 250M | H4STOLEN |
+| Short | `78718022`, without that rule | 250M | 0.46 and 1.3 |
 
 ```sh
 hotshard memory-server --memory 15000MiB --delay-us 10
@@ -69,7 +69,8 @@ In the second, a steward that lost 2 cores to its host held all loaders up for a
 | **25M, 300 s** | First | 5.0, 30 | **98.7%** | 49, failed | Failed | 100, 313 | 0.16% | 11 | 1.1, 1.4, 1.4, 0.1 |
 | | Second | 4.8, 32 | 89.6% | 123, failed | Failed | 91, failed | 1.9% | 0 | 1.0, 1.3, 1.5, 0.1 |
 | | Valkey | 4.8, 29 | 88.5% | 573, 2,736 | 3,146 | 35, failed | 11% | 0 | 0.5, 1.4, 1.9, 0.1 |
-H4ROWS
+| 25M, 90 s | Short | 7.0, 45 | 94.9% | 75, failed | Failed | 132, failed | 2.2% | 0 | 1.2, 1.4, 1.2, 0.2 |
+| 2M, 15 s | Short | 5.3, 28 | 100% | 22, 99 | 112 | 51, 178 | None | 40 | 0.4, 1.3, 2.0, 0.3 |
 
 **The limit.** An auction needs two round trips, which is 10 ms at these pings' median. But each trip waits for the slowest of about 15 servers, and a ping's p99 is 30. The links would allow about 100M lookups a second, at 170 bytes each.
 
@@ -81,22 +82,25 @@ They took that for late servers, and so hedged 12,000 to 44,000 reads a second w
 All of Valkey's bidders failed alike, with requests that their generators never sent, since too many were under way or overdue. We take that for one primary that could not keep up.
 
 **Why the second run was worse.** Its hosts were more crowded. Besides, a round begins at most 2,048 keys, and the bidders that shed made 170 to 330 rounds a second, while those with 350 or more shed next to nothing.
-That commit no longer took a backlog for full frames, so by reading, nothing shortened the period. H4VERDICT
+That commit no longer took a backlog for full frames, so by reading, nothing shortened the period. The short run, without that rule and on hosts at least as crowded, shed half as much.
+So the rule probably explains a part, and the hosts the rest. But that run had a quarter of the keys, and no other change since the first run was ruled out. It also moved 4,807 shards at 25M, and had 79 `UNKNOWN`.
 
 ## The kills at 20M
 
 | | First, 60 s | Second, 100 s | Short, 45 s |
 |---|---|---|---|
-| Lookups completed, over the whole run | 98.1% | 90.3% | H4A |
-| Updates failed | 2.3M | 80M | H4B |
-| Of those, `UNKNOWN` | 22,832 | 265,921 | H4C |
-| Live stewards evicted | None | 7 | H4D |
-| Repair | 87% done, at 221 MB/s | 93% done, and ended 10 s after the traffic | H4E |
+| Lookups completed, over the whole run | 98.1% | 90.3% | 97.2% |
+| Updates failed | 2.3M | 80M | 1.5M |
+| Of those, `UNKNOWN` | 22,832 | 265,921 | None |
+| Live stewards evicted | None | 7 | None |
+| Repair | 87% done, at 221 MB/s | 93% done, and ended 10 s after the traffic | Ended after 25 s |
 
 In the first run nearly all `UNKNOWN` came 5 to 8 s after the kill. A few stewards lacked the memory for the cleaner's lists, and walked their whole index three times in 3 s. Nothing was freed for 24 s, and repair's tail was tables, at 6 a second.
 
 In the second, 16 stewards walked at once and the queue grew to 1,277 victims. The evictions came 12 to 35 s after the kill. In five of the six that we looked at, the steward's thread ran for 0.9 s or more of that second while its host took little.
 So they were probably turns of over a second. We did not trace which work made them.
+
+The runs of this entry and of [the rehearsal](a-tenth-of-the-data.md) took about 400 core-hours.
 
 ## What stands in the way
 
