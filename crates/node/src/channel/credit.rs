@@ -25,6 +25,8 @@ const LEAST: usize = 1 << 10;
 const BURST: usize = 4 << 10;
 /// The credit that pressed writes may have beyond what has lately been completed.
 const MOST_AHEAD: usize = 128 << 10;
+/// A bulk origin [answers](Shares::blame) for at most so many times the steward's delay, and for at least one part in so many.
+const MOST_BLAME: f64 = 4.0;
 
 /// The kinds of writes, in the order in which they get an origin's credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,12 +97,47 @@ pub struct Grant {
     patient_until: Moment,
     /// More than that would be overdue before its turn, even if it stood in no queue that is timed.
     most: usize,
+    /// What the origin was owed at its last head, if only bulk writes wanted credit then.
+    bulk_owed: Option<usize>,
 }
 
 impl Grant {
     /// What the origin has had answered in about the last [`MEMORY`].
-    pub fn completed(&self) -> usize {
+    fn completed(&self) -> usize {
         self.control.carried()
+    }
+}
+
+/// What a steward's origins have of it on average.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shares {
+    /// The mean of what they have [completed](Grant::completed), and the same among the bulk ones.
+    completed: usize,
+    bulk_completed: usize,
+    /// The mean of what the bulk ones are owed. It is weighted by itself, so that those which can use little count for little.
+    bulk_owed: f64,
+}
+
+impl Shares {
+    pub fn of<'a>(grants: impl Iterator<Item = &'a Grant>) -> Self {
+        let (mut all, mut bulk, mut squares, mut sum) = ((0, 0), (0, 0), 0.0, 0.0);
+        for grant in grants {
+            all = (all.0 + grant.completed(), all.1 + 1);
+            if let Some(owed) = grant.bulk_owed.map(|it| it as f64) {
+                bulk = (bulk.0 + grant.completed(), bulk.1 + 1);
+                (squares, sum) = (squares + owed * owed, sum + owed);
+            }
+        }
+        let [completed, bulk_completed] = [all, bulk].map(|(sum, count)| sum / count.max(1));
+        Self { completed, bulk_completed, bulk_owed: squares / f64::max(sum, 1.0) }
+    }
+
+    /// How much of the steward's `delay` a bulk origin answers for. One that is `owed` less than the others so grows
+    /// while they are cut, until all have the same or something else holds it back.
+    #[inline]
+    fn blame(self, delay: Duration, owed: usize) -> Duration {
+        let part = (owed as f64 + 1.0) / (self.bulk_owed + 1.0);
+        delay.mul_f64(part.clamp(1.0 / MOST_BLAME, MOST_BLAME))
     }
 }
 
@@ -114,8 +151,7 @@ pub struct Conditions {
     pub delay: Duration,
     /// How late its turns are. That delays every frame, whatever the credit.
     pub lag: Duration,
-    /// The mean of what its origins have [completed](Grant::completed).
-    pub share: usize,
+    pub shares: Shares,
     /// Whether there are live requests that bulk writes must yield to.
     pub has_live: bool,
 }
@@ -147,36 +183,45 @@ impl Credit {
     pub fn hear(
         &mut self,
         head: &Head,
-        Conditions { now, round_trip, delay, lag, share, has_live }: Conditions,
+        Conditions { now, round_trip, delay, lag, shares, has_live }: Conditions,
     ) {
         self.account.granted = head.credit.get() as usize;
         let grant = &mut self.grant;
         // A relayed frame may have been overtaken.
         let completed = (head.answered.get().wrapping_sub(grant.answered) as i32).max(0) as usize;
         grant.answered = grant.answered.wrapping_add(completed as u32);
+        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
+        let in_flight = head.owed.get() as usize;
+        // The shares count it from its next head on.
+        let shared = std::mem::replace(&mut grant.bulk_owed, is_bulk.then_some(in_flight));
+        let shared = shared.filter(|_| is_bulk);
         let sample = Sample {
-            in_flight: head.owed.get() as usize,
+            in_flight,
             completed,
             began: Moment(head.echo.get()),
             round_trip,
-            delay,
+            delay: shared.map_or(delay, |owed| shares.blame(delay, owed)),
         };
         if head.has(Head::WAITING) {
             grant.patient_until = now + PATIENT_FOR;
         }
-        let (is_bulk, is_pressed) = (head.has(Head::BULK), head.has(Head::PRESSED));
         let target = match (is_bulk, is_pressed) {
             (_, true) => PRESSED_TARGET,
             (true, _) if has_live => BULK_TARGET,
             _ => LIVE_TARGET,
         } + 2 * lag;
-        let even = part(share, target, MEMORY);
+        let even = part(shares.completed, target, MEMORY);
         // Pressed writes cannot wait for credit to double once in the time of a write.
-        let more = if is_pressed { sample.in_flight } else { 0 };
+        let more = if is_pressed { in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
         let is_patient = now < grant.patient_until || !has_live;
         let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
+        // A loader with all its writes under way does not fill its credit, so the control would cut only the others.
+        if shared.is_some() && delay > BULK_TARGET {
+            grant.control.limit(BURST + shares.bulk_owed as usize);
+        }
+        let share = shares.completed.max(shared.map_or(0, |_| shares.bulk_completed));
         grant.most = BURST + grant.completed().max(share) + (2 * more).min(MOST_AHEAD);
     }
 }

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use hotshard_format::ids::MapVersion;
 use hotshard_format::lateness::{ROUNDS, most_within};
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, Strain, Survey, ToCoordinator};
+use hotshard_map::{
+    Applicant, ClusterVersion, Reach, Renewal, Report, Strain, Survey, ToCoordinator,
+};
 
 use super::Node;
+use super::trouble::Trouble;
 use crate::context::Context;
 use crate::pace::Every;
 
@@ -16,8 +20,6 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
-    /// See [`Node::add_rest`].
-    rested: Duration,
     shed_reported: u64,
     /// See [`Node::set_fullness`].
     fullness: f64,
@@ -102,21 +104,18 @@ impl Node {
         self.reporter.certificate_expires = Some(seconds);
     }
 
-    /// Takes note that a caller slept through this much of the [busy time](Self::add_busy). The node was then gathering
-    /// requests, which is no time for background work, but more load would have filled it.
-    pub fn add_rest(&mut self, time: Duration) {
-        self.reporter.rested += time;
-    }
-
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
         self.reporter.time_pool_round(self.pool_round_began, self.poll_due, ctx.now);
+        // The cluster's version never falls. A node that it has left behind would be sent the map on each new link.
+        let is_left_behind =
+            matches!(self.refusal, Some(Trouble::Release(it)) if it.0 > ClusterVersion::LATEST);
         let renewal = Renewal {
             member: ctx.is_member().then_some(ctx.me),
             cluster: ctx.map.settings.cluster,
             sent: ctx.now,
-            have: ctx.map.version,
+            have: if is_left_behind { MapVersion(u64::MAX) } else { ctx.map.version },
             settled: ctx.pool.settled(&ctx.map),
             grace: self.health.grace(),
             ..Renewal::default()
@@ -184,7 +183,6 @@ impl Node {
         let shed = ctx.counters.lookups_shed;
         let is_witness = std::mem::replace(&mut reporter.shed_reported, shed) == shed;
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
-        let busy = busy.saturating_sub(std::mem::take(&mut reporter.rested));
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,

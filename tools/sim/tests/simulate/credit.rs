@@ -1,5 +1,6 @@
 //! Loaders that offer more than the links carry, and links that are long.
 
+use hotshard_control::Policy;
 use hotshard_sim::*;
 
 use crate::script::assert_passes;
@@ -37,4 +38,21 @@ fn a_long_round_trip_starves_no_loader() {
     // A put needs four round trips, so one that waited for credit for long would take more than five.
     let puts = tally.figures.of(Request::Put);
     assert!(puts.quantile(0.5) <= 5 * 30 * MILLI, "{}", tally.figures);
+}
+
+/// One steward's thread is the narrowest part, and one of the four loaders is on its node.
+#[test]
+fn loaders_share_a_full_steward_evenly() {
+    for seed in 0..3 {
+        let tally = assert_passes(1, |_| {
+            let sizes = Sizes { value_bytes: Some(400), ..loading(10_000, 2048) };
+            let mut plan = Plan::with_links(Links::Full, sizes, seed);
+            (plan.setup.shards, plan.setup.policy) = (1, Policy::Static);
+            (plan.setup.first_buckets, plan.setup.work) = (8192, 20 * MICRO);
+            plan
+        });
+        let loaded = &tally.figures.loaded;
+        let (least, most) = (loaded.values().min().unwrap(), loaded.values().max().unwrap());
+        assert!(loaded.len() == 4 && *most < 2 * least, "seed {seed}: {loaded:?}");
+    }
 }
