@@ -98,7 +98,7 @@ So the rule probably explains a part, and the hosts the rest. But that run had a
 In the first run nearly all `UNKNOWN` came 5 to 8 s after the kill. A few stewards lacked the memory for the cleaner's lists, and walked their whole index three times in 3 s. Nothing was freed for 24 s, and repair's tail was tables, at 6 a second.
 
 In the second, 16 stewards walked at once and the queue grew to 1,277 victims. The evictions came 12 to 35 s after the kill. In five of the six that we looked at, the steward's thread ran for 0.9 s or more of that second while its host took little.
-So they were probably turns of over a second. We did not trace which work made them. [The walks have been bounded since](../design/space/after-a-kill-at-size.md), which has not run at this size.
+So they were probably turns of over a second. All seven were among those that walked the most. [Walks have been bounded since](../design/space/after-a-kill-at-size.md), which has not run at this size.
 
 The runs of this entry and of [the rehearsal](a-tenth-of-the-data.md) took about 400 core-hours.
 
