@@ -33,6 +33,6 @@ That run too was without the rule about the lease. With it, the grants would hav
 
 ## The tests
 
-`no_write_is_dated_after_it_has_ended` runs 24 seeds of a script. Without the fix, 37 of its first 50 seeds fail with every other rule in force. With it, none does.
+`no_write_is_dated_after_it_has_ended` runs 24 seeds of a script. Without the fix, 37 of its first 50 seeds fail with every other rule in force. With it, none does. Nor do 4,100 further random plans with freezes, of which half had every rule.
 
 The simulator's wall clocks always leap after a freeze, so the new rule would hide the others about freezes. Tests therefore keep it off in plans where nothing expires, and `they_also_pass_with_freezes_and_no_expiry` adds random plans of that kind.
