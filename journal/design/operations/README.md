@@ -15,3 +15,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [bridge](bridge.md) | 2027-01-10 | How a bridge release took old formats out of the running system. |
 | [encrypted-links](encrypted-links.md) | 2027-01-10 | How links are encrypted, what that costs, and how secrets change in a running cluster. |
 | [rolling-upgrades](rolling-upgrades.md) | 2027-01-10 | How two releases serve together, how that is tested, and how the Helm chart restarts pods. |
+| [the-nodes-crates](the-nodes-crates.md) | 2027-01-10 | Why the node is six crates, and what that costs. |

@@ -63,7 +63,7 @@ No cleaning round ends meanwhile. A steward that has the whole index in memory k
 
 ## Reading a log
 
-Recoveries, origins that read a decided tail, stale tables and repair all read batches through [one reader](../../../crates/node/src/log_reader).
+Recoveries, origins that read a decided tail, stale tables and repair all read batches through [one reader](../../../crates/context/src/log_reader).
 It reads one replica for as long as every head, trailer and record passes its checksum, at most 256 KiB at a time. Where one fails, it asks the other replica,
 takes what is good from either, and mends the bad one.
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Counters;
-use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Note, Phase, Ticket};
+use hotshard_node::{
+    Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Note, Phase, Sockets, Ticket,
+};
 use hotshard_wire::{Identity, frame};
 use rustc_hash::FxHashMap;
 
@@ -47,7 +49,7 @@ struct Outputs(VecDeque<Output>, Undelivered);
 /// For the links to memory servers, in a plan with a network.
 type Undelivered = Vec<(LinkId, usize)>;
 
-impl Io for Outputs {
+impl Sockets for Outputs {
     fn dial(&mut self, link: LinkId, address: &str, local: Identity) {
         self.0.push_back(Output::Dial(link, Host::parse(address), local));
     }
@@ -64,16 +66,18 @@ impl Io for Outputs {
         }
     }
 
+    fn undelivered(&self, link: LinkId) -> Option<usize> {
+        self.1.iter().find(|it| it.0 == link).map(|it| it.1)
+    }
+}
+
+impl Io for Outputs {
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
     }
 
     fn post(&mut self, notes: Vec<Note>, is_urgent: bool) {
         self.0.push_back(Output::Notes(notes, is_urgent));
-    }
-
-    fn undelivered(&self, link: LinkId) -> Option<usize> {
-        self.1.iter().find(|it| it.0 == link).map(|it| it.1)
     }
 }
 

@@ -10,6 +10,8 @@ mod source;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hotshard_channel::pace::Every;
+use hotshard_context::Context;
 use hotshard_format::checksum::Address;
 use hotshard_format::feed::{Page, Position, Progress};
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
@@ -19,8 +21,6 @@ use hotshard_map::{Doubts, FeedProposal, Proposal, Restores, Topic};
 
 use self::segment::Tracker;
 use self::source::Source;
-use crate::context::Context;
-use crate::pace::Every;
 
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);

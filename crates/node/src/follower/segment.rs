@@ -6,6 +6,10 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use hotshard_context::Context;
+use hotshard_context::log_reader::{Checked, Found, LogReader};
+use hotshard_context::purpose::Purpose;
+use hotshard_context::tokens::Reply;
 use hotshard_format::checksum::Address;
 use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::ServerId;
@@ -13,10 +17,6 @@ use hotshard_format::time::Moment;
 use hotshard_wire::verb::Verb;
 
 use super::Gap;
-use crate::context::Context;
-use crate::context::purpose::Purpose;
-use crate::context::tokens::Reply;
-use crate::log_reader::{Checked, Found, LogReader};
 
 /// The time between two looks at the footers, and between two searches.
 const LOOK: Duration = Duration::from_millis(20);

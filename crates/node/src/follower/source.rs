@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hotshard_context::Context;
 use hotshard_format::batch::{Entry, Stored};
 use hotshard_format::feed::{Page, Part, Progress};
 use hotshard_format::ids::{BatchNumber, MapVersion};
@@ -12,7 +13,6 @@ use hotshard_map::{Border, SegmentState, Topic};
 
 use super::segment::{Life, Tracker};
 use super::{Gap, Hole};
-use crate::context::Context;
 
 /// With this much of a segment waiting, it reads on there only in search of what the first page waits for.
 /// One bound for all segments would let later pages crowd out those that come next.

@@ -19,18 +19,18 @@ impl Node {
         ctx.pool.audit();
         ctx.peers.audit();
         if self.borrower.is_some() {
-            let parts = (ctx.peers.len(), steward.has_shards(), self.origin.is_idle());
+            let parts = (ctx.peers.count(), steward.has_shards(), self.origin.is_idle());
             return assert_eq!(parts, (0, false, true), "a detached reader only reads");
         }
         if !ctx.is_member() {
             assert_eq!(ctx.lease, Moment::default(), "only a member has a lease");
-            let parts = (ctx.peers.len(), ctx.pool.len(), steward.has_shards());
+            let parts = (ctx.peers.count(), ctx.pool.count(), steward.has_shards());
             return assert_eq!(parts, (0, 0, false), "an evicted node keeps nothing");
         }
         let seat = ctx.map.members.get(&ctx.me).map(|member| member.seat);
         assert_eq!(seat, Some(ctx.seat), "a member is in its own map");
-        assert_eq!(ctx.peers.len(), ctx.map.members.len(), "each member has a session");
-        assert_eq!(ctx.pool.len(), ctx.map.servers.len(), "each server has a link");
+        assert_eq!(ctx.peers.count(), ctx.map.members.len(), "each member has a session");
+        assert_eq!(ctx.pool.count(), ctx.map.servers.len(), "each server has a link");
         for (id, row) in ctx.map.all_shards() {
             let held = steward.serves(ctx, id).map(|(epoch, _)| epoch);
             let mapped = (row.placement.steward == ctx.me).then_some(row.epoch);

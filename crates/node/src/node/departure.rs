@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
+use hotshard_channel::pace::Every;
+use hotshard_context::Context;
 use hotshard_format::ids::Incarnation;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment, REQUEST_LIMIT};
 use hotshard_map::{Member, MemberState, Proposal};
+use hotshard_steward::Steward;
 
 use crate::Trouble;
-use crate::context::Context;
-use crate::pace::Every;
-use crate::steward::Steward;
 
 /// How long a node that has given its shards away waits for a moment with nothing under way.
 const LINGER: Duration = REQUEST_LIMIT;

@@ -1,5 +1,9 @@
 //! Follows the map, and takes in leases and advice.
 
+use hotshard_channel::missed_time::Witness;
+use hotshard_channel::peers::Peers;
+use hotshard_channel::pool::Pool;
+use hotshard_channel::session::Peer;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{SegmentId, ShardId};
 use hotshard_map::{Change, Delta, Map, ToNode};
@@ -7,10 +11,6 @@ use hotshard_map::{Change, Delta, Map, ToNode};
 use super::Node;
 use super::detached::ForReader;
 use crate::Trouble;
-use crate::channel::missed_time::Witness;
-use crate::channel::peers::Peers;
-use crate::channel::pool::Pool;
-use crate::channel::session::Peer;
 
 /// The rows that a new version of the map may have changed.
 #[derive(Default)]

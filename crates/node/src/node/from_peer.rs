@@ -3,6 +3,10 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use hotshard_channel::credit::Conditions;
+use hotshard_channel::session::{Peer, Way};
+use hotshard_context::asker::Asker;
+use hotshard_context::proof::Held;
 use hotshard_format::ids::Incarnation;
 use hotshard_format::peer::{Head, Message, SentWrite};
 use hotshard_format::rules::{Rule, upheld};
@@ -13,10 +17,6 @@ use zerocopy::FromBytes;
 
 use super::Node;
 use super::detached::{ForReader, is_lent};
-use crate::channel::credit::Conditions;
-use crate::channel::session::{Peer, Way};
-use crate::context::asker::Asker;
-use crate::context::proof::Held;
 
 /// The messages whose cache misses overlap.
 const STRIDE: usize = 32;

@@ -1,5 +1,8 @@
 //! Hands each result from a memory server to the part that asked for it.
 
+use hotshard_channel::missed_time::Witness;
+use hotshard_channel::pool::word_at;
+use hotshard_context::purpose::{Purpose, Reader};
 use hotshard_format::ids::ServerId;
 use hotshard_format::time::Moment;
 use hotshard_map::{Errand, StampWords, ToCoordinator};
@@ -7,9 +10,6 @@ use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use super::Node;
-use crate::channel::missed_time::Witness;
-use crate::channel::pool::word_at;
-use crate::context::purpose::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
 const AHEAD: usize = 8;

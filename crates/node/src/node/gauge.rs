@@ -1,14 +1,13 @@
-//! Reads the memory servers' [loads](region::LOAD) in turn, for the [period](crate::channel::period) to follow.
+//! Reads the memory servers' [loads](region::LOAD) in turn, for the [period](hotshard_channel::period) to follow.
 
+use hotshard_channel::pace::Every;
+use hotshard_channel::period::READ_LOAD;
+use hotshard_channel::pool::word_at;
+use hotshard_context::Context;
+use hotshard_context::purpose::Purpose;
 use hotshard_format::ids::ServerId;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
-
-use crate::channel::period::READ_LOAD;
-use crate::channel::pool::word_at;
-use crate::context::Context;
-use crate::context::purpose::Purpose;
-use crate::pace::Every;
 
 #[derive(Default)]
 pub struct Gauge {

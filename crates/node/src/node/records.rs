@@ -1,13 +1,13 @@
 //! Hands each record that was read to the part that asked for it. A [patch](hotshard_format::patch) is first joined
 //! with its base, unless a key queue has asked for it alone.
 
+use hotshard_channel::pool::Unreadable;
+use hotshard_context::purpose::{Purpose, Reader, Unjoined};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
 
 use super::Node;
-use crate::channel::pool::Unreadable;
-use crate::context::purpose::{Purpose, Reader, Unjoined};
 
 impl Node {
     #[inline]

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hotshard_channel::pace::Every;
+use hotshard_context::Context;
 use hotshard_format::ids::MapVersion;
 use hotshard_format::lateness::{ROUNDS, most_within};
 use hotshard_format::time::{Moment, RENEWAL};
@@ -11,8 +13,6 @@ use hotshard_map::{
 
 use super::Node;
 use super::trouble::Trouble;
-use crate::context::Context;
-use crate::pace::Every;
 
 #[derive(Default)]
 pub struct Reporter {

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
+use hotshard_channel::pace::Every;
+use hotshard_context::Context;
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_format::time::Moment;
 use hotshard_map::{Harm, Map, Place};
 use rustc_hash::FxHashSet;
-
-use crate::context::Context;
-use crate::pace::Every;
 
 /// A failover may stall a shard for this long. Only a longer stall is trouble, or else each failover
 /// would make every node look unhealthy.

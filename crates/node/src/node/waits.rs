@@ -1,12 +1,11 @@
 //! Says whom the jobs that are late wait for. It only looks, so jobs that are prompt pay nothing for it.
 
-use std::fmt;
-
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
 use hotshard_reader::Source;
 
 use super::Node;
+use crate::Awaited;
 
 /// The most that the reader and the origin each name at a time.
 const MOST_WAITS: usize = 64;
@@ -18,19 +17,6 @@ pub struct Wait {
     pub key: Option<Vec<u8>>,
     pub awaited: Awaited<String>,
     pub since: Moment,
-}
-
-/// What a request waits for. `S` names a steward or a server.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Awaited<S> {
-    Steward(S),
-    /// It has not been sent to this steward, which has no credit for it or is out of reach.
-    Line(S),
-    Server(S),
-    /// A record, room or another try. It names a server that has stopped answering, if one has.
-    Pool(Option<S>),
-    /// The node did not run.
-    Processor,
 }
 
 impl Node {
@@ -66,20 +52,5 @@ impl Node {
                 Wait { key: Some(key), awaited, since }
             });
         of_reader.chain(of_origin).collect()
-    }
-}
-
-impl fmt::Display for Awaited<String> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Steward(address) => write!(f, "the steward {address}"),
-            Self::Line(address) => write!(f, "its turn to go to the steward {address}"),
-            Self::Server(address) => write!(f, "the memory server {address}"),
-            Self::Pool(None) => f.write_str("the pool"),
-            Self::Pool(Some(address)) => {
-                write!(f, "the pool, with its silent memory server {address}")
-            }
-            Self::Processor => f.write_str("a core of this node's host"),
-        }
     }
 }

@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
+use hotshard_channel::pool::BULKY;
+use hotshard_context::purpose::Purpose;
 use hotshard_format::ids::ServerId;
 use hotshard_wire::verb::{DONE, Encoded};
 use hotshard_wire::{Identity, Role, frame};
 
 use super::{Content, ForMember, ForReader, LENT, Note, is_lent};
-use crate::channel::pool::BULKY;
-use crate::context::purpose::Purpose;
 use crate::node::Node;
-use crate::{Done, Io, LinkId, Ticket};
+use crate::{Done, Io, LinkId, Sockets, Ticket};
 
 /// The member's verbs wait for the reader's next round only if rounds are at most this far apart.
 const LONGEST_WAIT: Duration = Duration::from_micros(1500);
@@ -54,7 +54,7 @@ pub(in crate::node) struct Carrying<'a, I> {
     pub is_reader: bool,
 }
 
-impl<I: Io> Io for Carrying<'_, I> {
+impl<I: Io> Sockets for Carrying<'_, I> {
     fn dial(&mut self, link: LinkId, address: &str, local: Identity) {
         self.io.dial(link, address, local);
     }
@@ -76,6 +76,12 @@ impl<I: Io> Io for Carrying<'_, I> {
         self.post(vec![Note(Content::ForReader(note))], false);
     }
 
+    fn undelivered(&self, link: LinkId) -> Option<usize> {
+        self.io.undelivered(link)
+    }
+}
+
+impl<I: Io> Io for Carrying<'_, I> {
     #[inline]
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.io.complete(ticket, done);
@@ -83,10 +89,6 @@ impl<I: Io> Io for Carrying<'_, I> {
 
     fn post(&mut self, notes: Vec<Note>, is_urgent: bool) {
         self.io.post(notes, is_urgent);
-    }
-
-    fn undelivered(&self, link: LinkId) -> Option<usize> {
-        self.io.undelivered(link)
     }
 }
 

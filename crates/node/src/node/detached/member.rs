@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hotshard_channel::pace::{Every, Rate};
+use hotshard_channel::session::Peer;
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_format::lease::WallBound;
 use hotshard_format::peer::Message;
@@ -10,10 +12,8 @@ use hotshard_map::{Counters, HotKey};
 
 use super::hold::Hold;
 use super::{ForMember, ForReader, LENT, Progress, Standing, is_lent};
-use crate::channel::session::Peer;
 use crate::node::Node;
 use crate::node::departure::Stage;
-use crate::pace::{Every, Rate};
 use crate::{Done, Job, Ticket};
 
 /// Repair takes as long to copy this much as a change takes.

@@ -17,6 +17,8 @@ mod reader;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hotshard_channel::missed_time::MissedTime;
+use hotshard_channel::session::Peer;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
 use hotshard_format::lease::WallBound;
@@ -29,8 +31,6 @@ use self::carry::News;
 pub(super) use self::member::Lender;
 pub(super) use self::reader::Borrower;
 use super::Node;
-use crate::channel::missed_time::MissedTime;
-use crate::channel::session::Peer;
 use crate::{Config, Io, LinkId, Lookups, Ticket};
 
 /// Marks the member's tickets, parcels and links that stand for the detached reader's.

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use hotshard_channel::pool::Pool;
+use hotshard_context::Borrowed;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::lease::Lease;
@@ -12,8 +14,6 @@ use rustc_hash::FxHashMap;
 
 use super::carry::Cargo;
 use super::{ForMember, ForReader, News, Progress, Standing};
-use crate::channel::pool::Pool;
-use crate::context::Borrowed;
 use crate::node::Node;
 use crate::node::from_coordinator::Touched;
 use crate::{Done, Job, Lookups, Mirror, Ticket};
