@@ -66,19 +66,17 @@ At 7.5M, which is beyond that host, those changes took the p99 from 131, 108, 11
 
 | Other changes | Result | Kept |
 |---|---|---|
-| A watermark is posted before a cycle's replies, which take 0.3 ms with 26 members | At 26 + 2, 1.2% of batches waited for one, against 1.5% | Not yet |
+| A watermark is posted before a cycle's replies, which take 0.3 ms with 26 members | At 26 + 2, 1.2% of batches waited for one, against 1.5% | Yes |
 | A server with few links spins once it is half busy | At 10 + 3 and 6.25M the p99 was 1.44, 2.69 and 1.44, against 1.94, 1.90 and 1.74. The servers took 0.4 cores more, and the nodes 0.4 less. In the second sitting the nodes took 0.4 more. | Yes |
 | The same with 26 links | The p99 stayed, and the period grew from 0.57 to 0.66 | No |
 | Replies and cycles give way to answers, rounds and looks, for up to a period | Answers reached their callers 0.1 to 0.2 sooner. The p99 stayed, and at 26 + 2 the period grew from 0.62 to 0.72. | No |
 | Frames are never twice as full | At 10 + 3, three of 12 runs had a p99 of 9 to 121, against two of 16 with 2.7 and 6.5. Frames are half of a server's time there. | No |
-| A node is paced once its close rounds outnumber the others by four, and not by any one | In the simulator at 670 batches a second on each node, 70 to 75% took two round trips, against 51 to 56%. With 40 bidders at 0.5M nothing changed. | Not yet |
+| A node is paced once its close rounds outnumber the others by four, and not by any one | In the simulator at 670 batches a second on each node, 70 to 75% took two round trips, against 51 to 56%. With 40 bidders at 0.5M nothing changed. | Yes |
 
 ## The choice
 
-The ceiling is three times the least period of a node's own round, plus 30 µs for each frame that a server gets in a period. That is 1.8 ms at 40 + 12 and 1.3 at 26 + 2. Up to eight nodes and servers it is as it was, since no such cluster was timed.
-An overloaded node's rounds stretch by themselves, so the ceiling seldom adds a frame there.
-
-**Three changes are ready but left out:** fullness that counts only the keys of a round on time, and the two that are marked *not yet*. Commit b82a82c6 has them. They shift the timing of small clusters, and a test then fails, as is told below.
+The ceiling is three times the least period of a node's own round, plus 30 µs for each frame that a server gets in a period. That is 1.8 ms at 40 + 12, 1.3 at 26 + 2 and 0.66 with four nodes.
+An overloaded node's rounds stretch by themselves, so the ceiling seldom adds a frame there. Fullness counts only the keys that a round on time would have had.
 
 [The result](../../measurements/full-shape-with-a-lower-ceiling.md) is level with 0.5.0, and no better.
 

@@ -29,12 +29,10 @@ const LATEST: f32 = 0.25;
 /// With *time to spare*, the load has added at most one part in so many to the least period. With a period over this
 /// long, a round has too many links to wake for each one's frame.
 const SPARE: (u32, Duration) = (2, Duration::from_micros(500));
-/// The *ceiling* is this many times the least period of a round, and this long for each frame that a memory server gets in a
-/// period. Frames then take about a ninth of the node's core and under half of the server's. A longer period would save
-/// less time than it adds to each lookup, and rounds that are late stretch by themselves.
+/// The *ceiling* is this many times the least period, and this long for each frame that a memory server gets in a period.
+/// Frames then take about a ninth of the node's core and under half of the server's. A longer period would save less
+/// time than it adds to each lookup, and rounds that are late stretch by themselves.
 const CEILING: (u32, Duration) = (3, Duration::from_micros(30));
-/// In a cluster this small, processes often share a few cores, and the ceiling goes by the one with the most links.
-const SMALL: usize = 8;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 
@@ -47,8 +45,8 @@ pub struct Period {
     keys: f32,
     /// The last round with lookups had a job of several keys.
     pub has_batches: bool,
-    /// The links and the members for each memory server that the ceiling allows for. A round reads one side and a circle.
-    usual_links: f32,
+    /// The links of a round that reads one side and a circle, and the members for each memory server.
+    side_links: f32,
     sharers: f32,
     /// It is no shorter than this.
     floor: Duration,
@@ -71,10 +69,8 @@ impl Period {
     }
 
     pub fn set_cluster_size(&mut self, members: usize, servers: usize) {
-        (self.usual_links, self.sharers) = match members.max(servers) {
-            most @ ..=SMALL => (most as f32, 0.0),
-            _ => ((servers / 2 + 1) as f32, members as f32 / servers.max(1) as f32),
-        };
+        self.side_links = (servers / 2 + 1) as f32;
+        self.sharers = members as f32 / servers.max(1) as f32;
     }
 
     /// Takes note of a round that uses this many links for this many new keys.
@@ -102,7 +98,7 @@ impl Period {
         if !self.is_fixed {
             let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);
-            let links = self.links.max(self.usual_links);
+            let links = self.links.max(self.side_links);
             let ceiling =
                 least(links) * CEILING.0 + CEILING.1 * (links * self.sharers).round() as u32;
             self.length = length.max(floor).min(ceiling).max(self.floor).min(LONGEST_PERIOD);
@@ -170,7 +166,7 @@ mod tests {
     #[test]
     fn load_lengthens_the_period_only_as_far_as_there_are_frames_to_save() {
         let period = |members, rate| settle(&mut among(members, true), (2, rate), |_| 1.0);
-        assert_eq!([period(4, 1e3), period(40, 1e3), period(128, 1e3)], [780, 1740, 4380]);
+        assert_eq!([period(4, 1e3), period(40, 1e3), period(128, 1e3)], [660, 1740, 4380]);
         let full = [0.95, 1.0].map(|load| settle(&mut among(128, true), (2, 100e3), |_| load));
         assert!((1150..1400).contains(&full[0]) && (2300..2800).contains(&full[1]), "{full:?}");
     }
