@@ -3,7 +3,7 @@
 
 A case exits with 0 if the promise held, 1 if the bug showed and 2 if it could not be set up. This fails if a case could not be
 set up, if a bug that always shows has stopped showing, if a fixed one shows,
-or if the cases, expected.toml and the README's known issues disagree. It needs root.
+or if the cases, expected.toml and docs/known-issues.md disagree. It needs root.
 
 A race decides some cases, so neither of their outcomes says anything about a change. They run only by name or with --races.
 """
@@ -73,9 +73,9 @@ def main() -> None:
     expected: dict[str, list[str]] = tomllib.loads((HERE / "expected.toml").read_text())
     listed = expected["race"] + expected["always"] + expected["fixed"]
     cases = {path.stem for path in (HERE / "cases").glob("*.py")}
-    described = set(re.findall(r"known-issues/cases/(\w+)\.py", (TOP / "README.md").read_text()))
+    described = set(re.findall(r"known-issues/cases/(\w+)\.py", (TOP / "docs/known-issues.md").read_text()))
     if strays := (cases ^ set(listed)) | ((cases - set(expected["fixed"])) ^ described):
-        sys.exit(f"each case must be in cases/, expected.toml and the README, and these are not: {sorted(strays)}")
+        sys.exit(f"each case must be in cases/, expected.toml and docs/known-issues.md, and these are not: {sorted(strays)}")
 
     def judge(name: str) -> bool:
         return is_as_expected(name, name in expected["always"], name in expected["fixed"], options.binary)
@@ -83,9 +83,7 @@ def main() -> None:
     with ThreadPoolExecutor(options.j) as pool:
         results = list(pool.map(judge, options.names or (expected["race"] if options.races else expected["always"] + expected["fixed"])))
     if not all(results):
-        sys.exit(
-            "mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its line in the README"
-        )
+        sys.exit("mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its row in the docs")
 
 
 if __name__ == "__main__":
