@@ -50,7 +50,7 @@ One thread still waits in turn for the source, a lookup and the writes. Overlapp
 
 ## What is left
 
-- A promoted replica that `sync` cannot reach, or that joined after the attempt began, goes unnoticed. It warns of the first.
+- A promoted replica that `sync` could not reach got only a warning, and one that joined after the attempt began went unnoticed. Both now fail the run, and the primary is asked for its replicas twice a second. A replica that joins and is promoted between two of those is still missed.
 - Stopping and continuing `sync` can interrupt a read of the source, which costs a pass.
 - `tail --format resp` prints a large set whole for each change of it. 600 changes of 40,000 members took Valkey several seconds.
 - Parquet lists of bytes that are not UTF-8 are refused as members.

@@ -113,7 +113,11 @@ pub fn run(args: Args) -> Result<()> {
                 deletes_first: outset.status.space != Space::Ample,
                 standings: &standings,
             };
-            attempt.run(|| watch.is_over(&standings)).map(|()| attempt.layout)
+            let is_over = || {
+                replicas.learn(&args.source, &attempt.layout)?;
+                watch.is_over(&standings)
+            };
+            attempt.run(is_over).map(|()| attempt.layout)
         });
         let standings = Vec::from_iter(standings.into_iter().map(Mutex::into_inner));
         summary.stored += standings.iter().map(|it| it.stored).sum::<u64>();

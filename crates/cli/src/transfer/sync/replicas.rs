@@ -1,44 +1,55 @@
 //! Finds a failover that a source with one primary cannot tell of, because that primary was cut off from it.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use redis::{InfoDict, ProtocolVersion, cmd};
 
+use super::LOOK_EVERY;
 use super::layout::Layout;
 use super::server::{Access, Address};
 use crate::output::note;
 
-/// Every server that was a replica of the only primary when an attempt began.
+/// Every server that has been seen to be a replica of the only primary.
 #[derive(Default)]
-pub struct Replicas(BTreeSet<Address>);
+pub struct Replicas {
+    seen: BTreeSet<Address>,
+    asked: Option<Instant>,
+}
 
 impl Replicas {
+    /// Asks the primary, unless that was done lately.
     pub fn learn(&mut self, access: &Access, layout: &Layout) -> Result<()> {
-        if let [only] = &layout.primaries[..] {
-            self.0.extend(listed(&ask(access, &only.address)?).map(|it| it.0));
+        let [only] = &layout.primaries[..] else { return Ok(()) };
+        if self.asked.is_some_and(|at| at.elapsed() < LOOK_EVERY) {
+            return Ok(());
         }
+        for (address, _) in listed(&ask(access, &only.address)?) {
+            if self.seen.insert(address.clone()) {
+                note(format_args!("{address} is a replica, and is watched for a failover"));
+            }
+        }
+        self.asked = Some(Instant::now());
         Ok(())
     }
 
-    /// Fails if one that no longer follows the primary has become a primary itself.
+    /// Fails if one that no longer follows the primary may have become a primary itself.
     pub fn check(mut self, access: &Access, layout: &Layout) -> Result<()> {
-        let ([only], false) = (&layout.primaries[..], self.0.is_empty()) else { return Ok(()) };
+        let ([only], false) = (&layout.primaries[..], self.seen.is_empty()) else { return Ok(()) };
         let primary = ask(access, &only.address)?;
         // A replica reports every second.
-        listed(&primary).filter(|it| it.1 <= 1).for_each(|it| _ = self.0.remove(&it.0));
-        for address in &self.0 {
-            match ask(access, address) {
-                Ok(info) => ensure!(
-                    info.contains_key(&"master_host")
-                        || info.get::<String>("run_id") == primary.get("run_id"),
-                    "{address} was a replica and is now a primary, so {} may lack the last writes. Run this again with the one that your clients use",
-                    only.address
-                ),
-                Err(error) => note(format_args!(
-                    "a replica has gone, and is taken not to have become the primary: {error}"
-                )),
-            }
+        listed(&primary).filter(|it| it.1 <= 1).for_each(|it| _ = self.seen.remove(&it.0));
+        for address in &self.seen {
+            let info = ask(access, address).with_context(|| {
+                format!("{address} was a replica and cannot be asked whether it has become the primary. Run this again with the one that your clients use")
+            })?;
+            ensure!(
+                info.contains_key(&"master_host")
+                    || info.get::<String>("run_id") == primary.get("run_id"),
+                "{address} was a replica and is now a primary, so {} may lack the last writes. Run this again with the one that your clients use",
+                only.address
+            );
         }
         Ok(())
     }

@@ -227,11 +227,21 @@ fn a_primary_that_was_replaced_without_its_knowledge_is_no_success() {
     sync.until_it_says(&rig, FOLLOWING, 1);
     dead.process.signal(Signal::KILL);
     sync.signal(Signal::TERM);
-    sync.ends(&rig, true, "the same 1 keys");
+    sync.ends(&rig, false, &format!("{} was a replica and cannot be asked", dead.address()));
+    source.sync(&rig, "").ends(&rig, true, "the same 1 keys");
 
     let mut sync = source.sync(&rig, "--follow");
     sync.until_it_says(&rig, FOLLOWING, 1);
     tell(&mut heir.connect(), "REPLICAOF NO ONE; SET budget 30");
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, false, &format!("{} was a replica and is now a primary", heir.address()));
+
+    // This one joins after the copy has begun.
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    tell(&mut heir.connect(), &format!("REPLICAOF 127.0.0.1 {}", source.port));
+    sync.until_it_says(&rig, &format!("{} is a replica", heir.address()), 1);
+    tell(&mut heir.connect(), "REPLICAOF NO ONE; SET budget 20");
     sync.signal(Signal::TERM);
     sync.ends(&rig, false, &format!("{} was a replica and is now a primary", heir.address()));
 }
