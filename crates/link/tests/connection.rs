@@ -349,13 +349,17 @@ fn a_part_of_a_frame_stays_with_its_connection_while_others_share_the_buffers() 
 #[test]
 fn what_the_other_end_has_no_room_for_is_undelivered_until_it_reads() {
     let mut pair = Pair::established();
+    // The first frame takes proofs of the secrets along, and the reply acknowledges those.
+    assert!(pair.carries(1) && pair.carries(0));
     let (frame, dialer) = (framed(&vec![0; frame::MAX_BODY]), &mut pair.ends[1].connection);
     let mut frames = 0;
     while dialer.backlog() == 0 {
         dialer.send(&frame).unwrap();
         frames += 1;
     }
-    assert!((dialer.backlog() + 1..=frames * frame.len()).contains(&dialer.undelivered().unwrap()));
+    // A record of 64 KiB has 20 bytes of header and tag. On a busy host nothing may be acknowledged yet.
+    let sent = frames * (frame.len() + 20 * frame.len().div_ceil((64 << 10) - 20));
+    assert!((dialer.backlog() + 1..=sent).contains(&dialer.undelivered().unwrap()));
     pair.run_until(|ends| ends[0].frames.len() == frames);
     // The reply carries the last acknowledgement.
     pair.ends[0].connection.send(&framed(&[])).unwrap();
