@@ -107,3 +107,8 @@ The runs of this entry and of [the rehearsal](a-tenth-of-the-data.md) took about
 1. **A kill at this size can cascade.** Long turns and a burst of cleaning feed each other.
 2. **A slow bidder sheds its own auctions,** and no move relieves that. A rule of no failed request cannot hold on hosts that lose half their cores.
 3. **A load goes at the pace of its slowest steward,** and takes three times as long as Valkey's.
+
+## The kill again, with bounded walks
+
+With the second run's settings and the [changes that followed it](../design/space/after-a-kill-at-size.md), does the kill at 20M still get live stewards evicted?
+For how long is the pool `Tight`, how many updates fail or end as `UNKNOWN`, when does repair end, and is any answer wrong? The cascade was seen only at this size, so the cluster is the same 75 machines.
