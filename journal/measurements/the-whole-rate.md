@@ -15,7 +15,7 @@ One machine has neither the cores nor the memory to say. The smallest cluster th
 
 - **Some request failed at every rate from 4M on.** None did at 2M, which only the short run tried. In the first run, up to 14M, all failures of a rate were at one bidder. Valkey failed none up to 20M, since its generators queue what hotshard refuses.
 - **The p99 is not half of Valkey's at 25M,** since over 1% of the auctions failed. At 14M and 20M the first run's was a sixth of Valkey's or less. At 4M and 8M, Valkey's was the lower.
-- **The kill failed 1.3% of the updates in the first run, and 30% in the second,** in which seven live stewards were evicted and no put was stored for about 30 s.
+- **The kill failed 1.3% of the updates in the first run, and 30% in the second,** in which seven live stewards were evicted and no put was stored for about 30 s. [Repeated once with bounded walks](#the-kill-again-with-bounded-walks), it evicted no live steward but failed 44%.
 
 Each figure is from one run. Times are in ms unless marked, pairs are p50 and p99, and a failed request counts as 2 s.
 
@@ -98,17 +98,46 @@ So the rule probably explains a part, and the hosts the rest. But that run had a
 In the first run nearly all `UNKNOWN` came 5 to 8 s after the kill. A few stewards lacked the memory for the cleaner's lists, and walked their whole index three times in 3 s. Nothing was freed for 24 s, and repair's tail was tables, at 6 a second.
 
 In the second, 16 stewards walked at once and the queue grew to 1,277 victims. The evictions came 12 to 35 s after the kill. In five of the six that we looked at, the steward's thread ran for 0.9 s or more of that second while its host took little.
-So they were probably turns of over a second. All seven were among those that walked the most. [Walks have been bounded since](../design/space/after-a-kill-at-size.md), which has not run at this size.
+So they were probably turns of over a second. All seven were among those that walked the most. [Walks have been bounded since](../design/space/after-a-kill-at-size.md), and [the kill was repeated](#the-kill-again-with-bounded-walks).
 
-The runs of this entry and of [the rehearsal](a-tenth-of-the-data.md) took about 400 core-hours.
-
-## What stands in the way
-
-1. **A kill at this size can cascade.** Long turns and a burst of cleaning feed each other.
-2. **A slow bidder sheds its own auctions,** and no move relieves that. A rule of no failed request cannot hold on hosts that lose half their cores.
-3. **A load goes at the pace of its slowest steward,** and takes three times as long as Valkey's.
+The runs above and those of [the rehearsal](a-tenth-of-the-data.md) took about 400 core-hours.
 
 ## The kill again, with bounded walks
 
 With the second run's settings and the [changes that followed it](../design/space/after-a-kill-at-size.md), does the kill at 20M still get live stewards evicted?
 For how long is the pool `Tight`, how many updates fail or end as `UNKNOWN`, when does repair end, and is any answer wrong? The cascade was seen only at this size, so the cluster is the same 75 machines.
+
+**No live steward was evicted and no answer was wrong, but puts stopped for longer: the pool was `Tight` for about 46 s, and 44% of the updates failed.**
+This is one run, of `6fb7581e`, with more bidders on crowded hosts and a fuller pool at the kill. So it does not say what the changes alone did to the `Tight`, for better or worse.
+
+It had no ladder: `--rates 20M,20M --durations 45,20 --kill-at 15 --kill-for 100`. It took 85 core-hours. The load took 365 s, and 100M keys were read back at the end. No history was recorded for the independent checker.
+
+| The last 115 s, with the kill at 15 s | Second run | Again |
+|---|---|---|
+| Cores taken by the host: the median bidder, the worst, the median server | 0.14, 1.4, 0.41 | 0.11, 2.1, 0.21 |
+| Bidders that lost over a core | 1 | At least 4 |
+| Ping | 5.1, 33 | 4.6, 72 |
+| Pool used 3 s before the kill | 95.2% | 97.7% |
+| The dead steward's shards, and the most that one heir got | 393, 316 | 433, 32 |
+| Live stewards evicted | 7 | None |
+| `Tight`, in samples 3 s apart | From 19 to 48 s after the kill | From 3 to 31 s, and from 37 to 49 s |
+| Lookups completed | 90.3% | 91.5% |
+| Updates failed | 80M, or 30% | 117M, or 44% |
+| Of those, `UNKNOWN` | 265,921 | 3,153: 465 before the kill, 2,577 in the next 2 s, and 111 later |
+| Stale tables: at the kill, and 10 s later | 1,046, 904 | 1,004, 511 |
+| The last table was repaired after | 108 s, once the traffic had ended | 77 s |
+| Repair ended after | 108 s | 101 s, as the traffic ended. Only 2 copies were missing from 83 s on |
+
+**The 45 s before, with no fault, were bad too.** They completed 75.9% of the lookups and failed 16% of the updates, 27,830 of them as `UNKNOWN`. The second run had completed 97.6% at 20M, with none.
+Hosts took 0.32 cores from the median bidder and 2.0 from the worst two, and a ping's p99 was 96. Two stewards were judged late, and 5,605 shards moved.
+Up to 31 stewards walked tables at once, and nothing was freed for about a minute, which is why the pool was so full. An heir owes every victim until it has counted, so the moves probably held up the cleaner.
+We did not separate the hosts from the sudden start at 20M, or from the changes since the second run.
+
+**In the `Tight`** nearly every put was refused, and table repair stood still three times. The cleaner moved 3M to 5M records a second in bursts, which filled the pool to 99.6%.
+The leader withdrew 641, 893 and 1,263 victims at 13, 27 and 45 s. Each time most of the freeing came 6 to 9 s later, after the last few stewards had ended their walks. The fastest walkers were nearly all stewards of over 440 shards, which lack memory for their lists.
+
+## What stands in the way
+
+1. **A kill at this size can stop puts for most of a minute.** The burst of cleaning fills the pool, and freeing waits for the last steward's walk. In one run with bounded walks, that no longer led to evictions.
+2. **A slow bidder sheds its own auctions,** and no move relieves that. A rule of no failed request cannot hold on hosts that lose half their cores.
+3. **A load goes at the pace of its slowest steward,** and takes three times as long as Valkey's.

@@ -3,7 +3,7 @@
 Date: 2027-01-10
 
 On [75 machines with a billion keys](../../measurements/the-whole-rate.md), a node and a memory server were killed at 20M lookups a second. Three things went wrong.
-We found their causes in the status samples, which come every 3 s, taken apart by steward. **None of the changes below has run on those machines yet.**
+We found their causes in the status samples, which come every 3 s, taken apart by steward. **The changes below have [run once](#the-kill-with-these-changes) at that size, all together: no live steward was evicted, but puts stopped for about 46 s.**
 
 ## Tables were repaired at 3 a second for each steward
 
@@ -54,8 +54,28 @@ Each was among those that walked most in the samples round its eviction. In a sh
 
 A walk now stops after 2.5 ms of a turn, and goes on in the next. It still gets all the time that requests leave. In a test where a page takes 1 ms, one turn had walked all 1,024 pages, and now walks at most 4.
 
+## The kill with these changes
+
+We [repeated the second run's kill](../../measurements/the-whole-rate.md#the-kill-again-with-bounded-walks) once, with the same memory. The median host was less crowded, but the worst were more so: at least four bidders lost over a core where one had, and a ping's p99 was 72 ms against 33.
+The pool was 97.7% used before the kill, against 95.2%. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Live stewards evicted | 7 | None |
+| Writes that ended as `UNKNOWN` after the kill | 265,921 | 2,688, all but 111 in the first 2 s |
+| The most shards that one heir got | 316 of 393 | 32 of 433 |
+| Tables repaired in the first 10 s | 142 | 493 |
+| The last table, and the end of repair | 108 s, 108 s | 77 s, 101 s |
+| `Tight` | 30 s | 46 s |
+| Updates failed | 30% | 44% |
+
+Each change seems to do what it was meant to, but **none cures the `Tight`, and it was longer**. The fuller pool probably explains why it began after 3 s and not 19.
+Bounded walks may have lengthened it: in the first 20 s the fastest steward walked 19,000 to 49,000 pages a second, where it had been 43,000 to 61,000 once the walks began. One run cannot tell that from the hosts.
+
 ## What is left
 
+- **Freeing still waits for the last walk.** The leader withdrew its victims three times in that run, and the pool stayed at 99.5% or more while two to eight stewards finished. More memory for lists should avoid that, but has not been tried at this size.
+- **Many moves seem to hold up the cleaner with no fault at all.** Before that kill 5,605 shards moved in 45 s, and nothing was freed for about a minute.
 - **A steward does not refuse a write because its own turns are long.** It goes by the pool's round trip. We removed the cause of long turns that we saw, and another would give `UNKNOWN` again.
 - Relocations still go ahead of clients' writes in the log, so a burst of them can have writes refused.
 - Only memory avoids the walks. Lists take about 20 bytes a key, and get three quarters of what the index, ids and a tenth of the budget leave. With 1.6 GB, stewards of over 440 shards (27M keys) lacked some. A walk holds up all freeing, and takes longer now that it gives way.
