@@ -22,7 +22,7 @@ impl Host for Context {
     }
 
     fn looked(&self) -> Moment {
-        self.now.min(self.looked)
+        self.now.min(self.pacing.looked)
     }
 
     #[inline]

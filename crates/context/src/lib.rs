@@ -10,14 +10,15 @@ pub mod large_replies;
 pub mod log_reader;
 mod mend;
 pub mod owned_record;
+mod pacing;
 pub mod placeholder;
 pub mod proof;
 pub mod purpose;
 pub mod testing;
 pub mod tokens;
 pub mod turn;
-
-use std::time::Duration;
+mod unreported;
+mod walls;
 
 use hotshard_channel::clocks::cutoff::Cutoff;
 use hotshard_channel::missed_time::MissedTime;
@@ -30,8 +31,8 @@ use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
 use hotshard_format::lease::{Lease, WallBound};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, NotAhead, NotBehind, UnixMillis};
-use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
+use hotshard_format::time::{Moment, NotAhead, NotBehind};
+use hotshard_map::{Counters, Map, Proposal, Shard, Span};
 use hotshard_wire::prefetch::prefetch_whole;
 use rustc_hash::FxHashMap;
 
@@ -40,9 +41,12 @@ pub use crate::config::{Config, Tuning};
 use crate::damage::Damage;
 pub use crate::job::{Awaited, Deadline, Done, Entry, Job, Page, Ticket};
 use crate::large_replies::LargeReplies;
+use crate::pacing::Pacing;
 use crate::proof::Proofs;
 use crate::purpose::{Purpose, Reader};
 use crate::turn::Turn;
+use crate::unreported::Unreported;
+use crate::walls::Walls;
 
 /// What a detached reader has in place of sessions.
 #[derive(Default)]
@@ -58,24 +62,9 @@ pub struct Context {
     pub config: Config,
     /// Read after the input that is being handled arrived.
     pub now: Moment,
-    /// When the driver last looked at its sockets. What has come since is not known yet.
-    pub looked: Moment,
-    /// By how much polls have lately come after they were due, because turns or waits for a core were long.
-    pub lag: Duration,
     pub missed: MissedTime,
-    /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
-    /// up from there, so it keeps its pace however far apart they are.
-    pub last_pool_round: Moment,
-    /// For how long the steward lets writes gather between two cycles.
-    pub gathering: Duration,
-    /// Swaps or a watermark are to leave for the pool without waiting for its next round.
-    pub pool_is_due: bool,
-    /// The time by which expiry is judged, and the one from which it is set.
-    pub wall: NotAhead,
-    pub expiry_from: NotBehind,
-    /// What this host's wall clock shows, right or wrong.
-    pub own_wall: UnixMillis,
-    pub wall_bound: WallBound,
+    pub walls: Walls,
+    pub pacing: Pacing,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -101,28 +90,24 @@ pub struct Context {
     /// What that must reach, even if the floor has passed it.
     pub to_shut: MapVersion,
     pub proposals: Vec<Proposal>,
-    pub surveys: Vec<Survey>,
+    pub unreported: Unreported,
     pub counters: Counters,
-    /// See [`hotshard_map::Report::refused`].
-    pub refused: FxHashMap<Incarnation, u32>,
     pub scheduler: Scheduler,
     pub background: Budget,
-    /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
-    pub callers_held: Moment,
-    /// The steward has had nothing left over at some time since the last round.
-    pub has_caught_up: bool,
-    /// The earliest time that any part asked for in this poll.
-    pub wake: Moment,
 }
 
 impl Context {
     /// A reader leaves a key that has expired by this time to its steward.
     #[inline]
     pub fn doubted_from(&self) -> NotAhead {
-        let theirs = self.wall_bound.doubted_from(self.shown());
+        let theirs = self.walls.bound.doubted_from(self.shown());
         let members = self.borrowed.as_ref().map(|it| it.members_wall.doubted_from(self.shown()));
         let theirs = members.filter(|it| it.0 > theirs.0).unwrap_or(theirs);
-        if theirs.0 > self.wall.0 && upheld(Rule::WallBound) { theirs } else { self.wall }
+        if theirs.0 > self.walls.judging.0 && upheld(Rule::WallBound) {
+            theirs
+        } else {
+            self.walls.judging
+        }
     }
 
     pub fn new(config: Config) -> Self {
@@ -131,14 +116,9 @@ impl Context {
             config,
             now: Moment::default(),
             missed: MissedTime::default(),
-            last_pool_round: Moment::default(),
-            callers_held: Moment::default(),
-            gathering: Duration::ZERO,
-            pool_is_due: false,
-            wall: NotAhead::default(),
-            expiry_from: NotBehind::default(),
-            own_wall: UnixMillis::default(),
-            wall_bound: WallBound::default(),
+            walls: Walls::default(),
+            pacing: Pacing::new(),
+            unreported: Unreported::default(),
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),
@@ -158,14 +138,8 @@ impl Context {
             shut: MapVersion::default(),
             to_shut: MapVersion::default(),
             proposals: Vec::new(),
-            surveys: Vec::new(),
             counters: Counters::default(),
-            refused: FxHashMap::default(),
             background: Budget::default(),
-            has_caught_up: false,
-            wake: Moment::NEVER,
-            looked: Moment::NEVER,
-            lag: Duration::ZERO,
         }
     }
 
@@ -173,7 +147,7 @@ impl Context {
     /// longer, until lookups outlast their read leases and must all be done again. Round trips alone do not
     /// show that: on a network whose delays waver, short rounds only add frames.
     pub fn is_saturated(&self) -> bool {
-        self.lag >= LONGEST_PERIOD && self.pool.has_long_queues()
+        self.pacing.lag >= LONGEST_PERIOD && self.pool.has_long_queues()
     }
 
     /// The time on the clock that peers are shown, and that stamps and read leases are on.
@@ -185,8 +159,9 @@ impl Context {
     /// Sets the times by which keys expire. None is judged by an earlier one than has passed in the map.
     #[inline]
     pub fn set_walls(&mut self, wall: NotAhead, expiry_from: NotBehind) {
-        (self.wall.0, self.expiry_from) = (wall.0.max(self.map.passed_here()), expiry_from);
-        self.cutoff.follow_walls([self.wall.0, expiry_from.0], self.now, self.shown());
+        (self.walls.judging.0, self.walls.setting) =
+            (wall.0.max(self.map.passed_here()), expiry_from);
+        self.cutoff.follow_walls([self.walls.judging.0, expiry_from.0], self.now, self.shown());
     }
 
     /// Whether the cutoff has passed a write with this stamp.
@@ -229,7 +204,7 @@ impl Context {
     /// Asks for a poll no later than `moment`.
     #[inline]
     pub fn wake_at(&mut self, moment: Moment) {
-        self.wake = self.wake.min(moment);
+        self.pacing.wake = self.pacing.wake.min(moment);
     }
 
     /// Starts to load the map's row that a read of this slot's record will need.

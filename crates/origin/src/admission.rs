@@ -267,7 +267,7 @@ mod tests {
     fn long_round_trips_shorten_only_the_rounds_of_a_node_that_lags() {
         for (lag, starts_all) in [(1, true), (20, false)] {
             let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
-            (ctx.pool, ctx.lag) = (Pool::answering(8, 15), Duration::from_millis(lag));
+            (ctx.pool, ctx.pacing.lag) = (Pool::answering(8, 15), Duration::from_millis(lag));
             for nth in 0..9 {
                 let job = crate::stalled::tests::batch();
                 origin.submit(ctx, Ticket(nth), job, Moment::NEVER, true);

@@ -232,7 +232,7 @@ impl Origin {
         self.admissions.iter_mut().for_each(|it| it.held_back = is_congested);
         self.is_saturated = ctx.is_saturated();
         // A steward works in bursts, and a round that meets one says nothing of whether it keeps up.
-        let behind = !std::mem::take(&mut ctx.has_caught_up) && behind;
+        let behind = !std::mem::take(&mut ctx.pacing.has_caught_up) && behind;
         let quota = if self.is_saturated { Quota::LEAST } else { self.quota.next(behind) };
         for class in Class::ALL {
             let mut left = quota;

@@ -280,7 +280,7 @@ impl Writing {
             && self.lane() == Lane::Live
             && ctx.map.globals.space != Space::Tight;
         if let Some(shard) = self.shard.filter(|_| is_late) {
-            *ctx.refused.entry(ctx.shard(shard).placement.steward).or_default() += 1;
+            *ctx.unreported.refused.entry(ctx.shard(shard).placement.steward).or_default() += 1;
         }
     }
 

@@ -250,7 +250,7 @@ impl Steward {
             Some(fresh) => writes.advance(ctx, &mut parts, id, fresh),
             None => writes.queues.stall(id),
         }
-        ctx.pool_is_due |= writes.inbox.closes_by.is_some();
+        ctx.pacing.pool_is_due |= writes.inbox.closes_by.is_some();
     }
 
     /// Takes in a hot key's record for the value cache.

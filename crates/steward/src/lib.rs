@@ -214,7 +214,7 @@ impl Steward {
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);
         let (writes, mut parts) = self.writing();
-        ctx.has_caught_up |= !writes.is_behind();
+        ctx.pacing.has_caught_up |= !writes.is_behind();
         writes.serve(ctx, &mut parts);
     }
 
@@ -234,7 +234,7 @@ impl Steward {
         if due <= ctx.now {
             self.serve(ctx);
             if !self.writes.inbox.is_mid_cycle() || self.is_behind() {
-                self.writes.inbox.closes_by.get_or_insert(ctx.now + ctx.gathering / 2);
+                self.writes.inbox.closes_by.get_or_insert(ctx.now + ctx.pacing.gathering / 2);
             }
             if !self.is_behind() {
                 self.writes.inbox.emptied = ctx.now;

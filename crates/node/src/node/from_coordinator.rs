@@ -115,7 +115,7 @@ impl Node {
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
         self.reader.follow(&self.ctx.map, &touched.shards);
-        self.ctx.set_walls(self.ctx.wall, self.ctx.expiry_from);
+        self.ctx.set_walls(self.ctx.walls.judging, self.ctx.walls.setting);
         self.mirror.follow_passed(self.ctx.map.passed_here());
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {

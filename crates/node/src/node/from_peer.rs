@@ -66,7 +66,7 @@ impl Node {
         if head.has(Head::WAITING) {
             steward.hear_of_waits(ctx.now);
         }
-        let (delay, lag, shares) = (steward.write_delay(ctx), ctx.lag, ctx.peers.shares);
+        let (delay, lag, shares) = (steward.write_delay(ctx), ctx.pacing.lag, ctx.peers.shares);
         let has_live = steward.spare.has_live();
         let Some(session) = ctx.peers.session(peer) else { return };
         if let Some(round_trip) = session.transit.note(head, shown) {
@@ -80,7 +80,7 @@ impl Node {
         }
         if head.judging != 0 && head.assumed != 0 && peer.incarnation != ctx.me {
             let at = Moment(head.assumed.get()).min(shown);
-            ctx.wall_bound.heard(UnixMillis(head.judging.get()), at);
+            ctx.walls.bound.heard(UnixMillis(head.judging.get()), at);
         }
     }
 

@@ -88,7 +88,7 @@ impl Told {
             self.in_steps = ctx.grown;
             tell(ToCoordinator::Grown(untold()));
         }
-        for survey in ctx.surveys.drain(..) {
+        for survey in ctx.unreported.surveys.drain(..) {
             tell(ToCoordinator::Survey(ctx.me, Survey { grown: untold(), ..survey }));
         }
     }
@@ -189,7 +189,7 @@ impl Node {
             busy_micros: busy.as_micros() as u64,
             is_detached: self.lender.is_reading(),
             may_detach: self.lender.may_detach(),
-            refused: ctx.refused.drain().filter(|_| is_witness).collect(),
+            refused: ctx.unreported.refused.drain().filter(|_| is_witness).collect(),
             direct: direct.into_iter().collect(),
             taken_micros: (micros as f64 * reporter.fullness - busy.as_micros() as f64) as u64,
             counters: ctx.counters,
@@ -229,7 +229,8 @@ mod tests {
         let mut news = Vec::new();
         for (grown, surveys) in [(130, 0), (190, 2), (240, 0), (290, 0)] {
             let (round, shards, live, none) = Default::default();
-            ctx.surveys = vec![Survey { name: round, shards, live, grown: none }; surveys];
+            ctx.unreported.surveys =
+                vec![Survey { name: round, shards, live, grown: none }; surveys];
             ctx.grown = grown;
             told.update(ctx, |message| match message {
                 ToCoordinator::Survey(_, Survey { grown, .. }) | ToCoordinator::Grown(grown) => {

@@ -54,7 +54,7 @@ impl Flow {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         self.shortest = Some(self.shortest.map_or(round_trip, |it| it.min(round_trip)));
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
-        let target = TARGET + ctx.gathering + 2 * ctx.lag;
+        let target = TARGET + ctx.pacing.gathering + 2 * ctx.pacing.lag;
         let aim = Aim { target, burst: PIECES.1, share: 0, is_greedy: true, ..Aim::default() };
         self.window.follow(sample, aim, ctx.now);
         self.in_flight -= completed;

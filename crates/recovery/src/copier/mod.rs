@@ -38,7 +38,7 @@ impl Copier {
         if std::mem::replace(&mut self.followed, ctx.map.version) != ctx.map.version {
             self.follow(ctx);
         }
-        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+        ctx.background.follow(ctx.now, ctx.pacing.last_pool_round, ctx.counters.busy_micros);
         ctx.background.assure(Class::Repair, GENTLE, true);
         let (mut twins, mut failed) = (Vec::new(), Vec::new());
         self.flow.in_flight = self.transfers.values().map(Transfer::in_flight).sum();

@@ -166,7 +166,7 @@ impl CatchUp {
             let (reader, _) = &mut self.unread[which];
             let found = reader.next(ctx);
             if let asked @ 1.. = std::mem::take(&mut reader.asked_bytes) {
-                self.pace.spend(ctx.last_pool_round, asked, bulk_rate(ctx));
+                self.pace.spend(ctx.pacing.last_pool_round, asked, bulk_rate(ctx));
             }
             match found {
                 Some(Found::Batch(batch)) => self.add_batch(batch),

@@ -146,7 +146,7 @@ impl Log {
         let [own, of_record] =
             [Stream::Feed, stream].map(|it| BatchNumber(first + self.open.open(it).1));
         let (builder, feeder) = (&mut self.open.open(Stream::Feed).0.builder, &mut self.feeder);
-        let (version, time) = (ctx.map.version, ctx.wall.0);
+        let (version, time) = (ctx.map.version, ctx.walls.judging.0);
         let mut add = |part| {
             let entry = Entry::Feed(part);
             builder.entry(&entry);

@@ -26,7 +26,9 @@ impl Log {
     pub(super) fn holds_commits(&self, ctx: &mut Context) -> bool {
         let uncommitted = self.closed.range((self.committed.0 - self.finished.0) as usize..);
         let mut stored = uncommitted.take_while(|it| it.stored_at().is_some()).peekable();
-        let Some(until) = stored.peek().map(|first| first.at + ctx.gathering) else { return false };
+        let Some(until) = stored.peek().map(|first| first.at + ctx.pacing.gathering) else {
+            return false;
+        };
         let holds = ctx.now < until && !self.is_crowded() && !stored.any(|it| it.ends_cycle);
         ctx.wake_at(if holds { until } else { Moment::NEVER });
         holds
@@ -61,7 +63,8 @@ impl Log {
     fn follow_round_trip(&mut self, ctx: &Context, completed: usize, began: Moment) {
         let (in_flight, round_trip) = (self.in_flight, ctx.now - began);
         let sample = Sample { in_flight, completed, began, round_trip, ..Sample::default() };
-        let (target, burst) = (TARGET + ctx.gathering + 2 * ctx.lag, long_batch(&ctx.map));
+        let (target, burst) =
+            (TARGET + ctx.pacing.gathering + 2 * ctx.pacing.lag, long_batch(&ctx.map));
         // While the pool is tight, all puts wait for relocations.
         let is_patient = ctx.now < self.patient_until || ctx.map.globals.space == Space::Tight;
         self.window.follow(sample, Aim { target, burst, is_patient, ..Aim::default() }, ctx.now);
@@ -78,7 +81,7 @@ impl Log {
         let closed = self.get(number).expect("it has just been committed");
         (closed.changes, closed.awaited_swaps) = (changes, awaited);
         (closed.swaps, closed.splits_at) = (closed.swaps + swaps, ctx.now + RECHECK);
-        ctx.pool_is_due = true;
+        ctx.pacing.pool_is_due = true;
     }
 
     pub(super) fn change(&self, batch: BatchNumber, nth: u32) -> &Logged {
@@ -156,7 +159,7 @@ impl Log {
         let first = if upheld(Rule::PostPublished) { self.published } else { self.committed };
         let waiting = self.get(first).map(|closed| closed.version.saturating_sub(1));
         let watermark = waiting.unwrap_or_else(|| self.last_version());
-        ctx.pool_is_due |= std::mem::replace(&mut ctx.watermark, watermark) < watermark;
+        ctx.pacing.pool_is_due |= std::mem::replace(&mut ctx.watermark, watermark) < watermark;
     }
 
     /// Gives up the unpublished changes of a shard that this node has lost.

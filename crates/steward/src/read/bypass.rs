@@ -108,7 +108,7 @@ impl Bypasses {
                     if word.covers > waiting.number {
                         is_unchanged |= word.seen.is_some_and(|(_, since)| since <= first);
                     } else {
-                        ctx.pool_is_due |= word.read(ctx, table.server, self.count);
+                        ctx.pacing.pool_is_due |= word.read(ctx, table.server, self.count);
                     }
                 }
                 is_unchanged

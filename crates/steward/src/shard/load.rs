@@ -103,7 +103,7 @@ impl Loader {
                 continue;
             }
             let bytes = PAGE_BYTES.min(ctx.shard(id).tables.bytes());
-            self.bulk.spend(ctx.last_pool_round, bytes, bulk_rate(ctx));
+            self.bulk.spend(ctx.pacing.last_pool_round, bytes, bulk_rate(ctx));
         }
     }
 }

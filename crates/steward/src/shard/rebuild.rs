@@ -220,7 +220,7 @@ fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64
 /// The pace of a repair that gives way to lookups.
 fn sliced_rate(ctx: &Context) -> u64 {
     let slice = SLICE.0.max(SLICE_TRIPS * ctx.pool.waits(ctx.now).0);
-    let (full, round) = (bulk_rate(ctx), slice.max(ctx.now - ctx.last_pool_round));
+    let (full, round) = (bulk_rate(ctx), slice.max(ctx.now - ctx.pacing.last_pool_round));
     ((full as f64 * slice.div_duration_f64(round)) as u64).max(full / SLICE.1)
 }
 
@@ -469,7 +469,7 @@ impl Rebuilder {
             let Some(bytes) = image.step(ctx, id, &shard.index) else { break };
             match is_early {
                 true => ctx.turn.pay(bytes as usize),
-                false => pace.spend(ctx.last_pool_round, bytes, rate),
+                false => pace.spend(ctx.pacing.last_pool_round, bytes, rate),
             }
         }
         if image.overflowed {
@@ -611,7 +611,7 @@ mod tests {
             let state = MemberState::Active;
             let me = hotshard_map::Member { applicant, seat, state, trim, allocations, rack };
             ctx.map.members.insert(ctx.me, me);
-            ctx.now = ctx.last_pool_round + Duration::from_micros(round_micros);
+            ctx.now = ctx.pacing.last_pool_round + Duration::from_micros(round_micros);
             let mut shard = ShardState::new(id, ctx.shard(id), true);
             (0..shard.index.pages()).for_each(|page| shard.index.install_page(page, &[]));
             shard.rebuild = Some(Box::default());

@@ -163,7 +163,7 @@ impl Renewer {
             Ended::Spoiled => shard.renewal.spoiled_before = pages.end,
             Ended::Written | Ended::Failed => return,
         }
-        self.pace.spend(ctx.last_pool_round, pages.len() as u64 * PAGE_BYTES, FRESH_RATE);
+        self.pace.spend(ctx.pacing.last_pool_round, pages.len() as u64 * PAGE_BYTES, FRESH_RATE);
         self.queue.push(id);
     }
 
@@ -181,7 +181,11 @@ impl Renewer {
         let Fetched::Installed { flaws } = fetched else { return };
         let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard);
         shard.renewal.page += u32::from(is_done);
-        self.pace.spend(ctx.last_pool_round, SWAPS_FOR_PAGE + u64::from(flaws), SWAPS_PER_SECOND);
+        self.pace.spend(
+            ctx.pacing.last_pool_round,
+            SWAPS_FOR_PAGE + u64::from(flaws),
+            SWAPS_PER_SECOND,
+        );
         let is_stuck = page.is_some()
             && page == shard.index.awaited().next().map(|at| shard.index.page_of(at));
         self.queue.extend((!is_stuck).then_some(shard.id));

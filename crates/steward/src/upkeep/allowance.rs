@@ -99,7 +99,7 @@ impl Allowance {
         let rate = self.written.per_second();
         let keeps_up = rate >= u64::from(bytes) && self.keeping_up.free_at() <= ctx.now;
         if keeps_up {
-            self.keeping_up.spend(ctx.last_pool_round, bytes.into(), rate);
+            self.keeping_up.spend(ctx.pacing.last_pool_round, bytes.into(), rate);
         }
         keeps_up
     }

@@ -157,7 +157,7 @@ impl Cleaner {
     }
 
     pub fn poll(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
-        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+        ctx.background.follow(ctx.now, ctx.pacing.last_pool_round, ctx.counters.busy_micros);
         if self.victims.were_withdrawn(ctx) {
             (self.pass, self.moves, self.is_wanted) = (None, Moves::default(), true);
         }
@@ -570,7 +570,7 @@ mod tests {
             cleaner.follow_segment(ctx, &mut log.inventory, id);
         }
         while ctx.proposals.is_empty() && ctx.now < Moment(0) + Duration::from_secs(1) {
-            (ctx.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(1));
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(1));
             cleaner.poll(ctx, (&mut shards, &mut log, &mut writes));
         }
         let cleaned = Proposal::Cleaned { as_of: MapVersion(1), victims: vec![SegmentId(1)] };
@@ -600,7 +600,7 @@ mod tests {
         ctx.turn = Turn::timed_by(slow_clock);
         for _ in 0..pages {
             let before = ctx.counters.pages_walked;
-            (ctx.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(20));
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(20));
             cleaner.poll(ctx, (&mut shards, &mut log, &mut writes));
             let walked = ctx.counters.pages_walked - before;
             assert!(walked <= 4, "{walked} of {pages} pages in one turn");

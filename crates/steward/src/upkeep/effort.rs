@@ -127,7 +127,7 @@ impl Effort {
             (Aim::Forfeit, _) | (_, false) => within(self.given).max(SHORTAGE),
         };
         let rate = |multiple: f64| (multiple.clamp(CRAWL, MOST) * GENTLE as f64) as u64;
-        let borrows = self.aim == Aim::Repair && ctx.now - ctx.callers_held > GIVE_WAY;
+        let borrows = self.aim == Aim::Repair && ctx.now - ctx.pacing.callers_held > GIVE_WAY;
         ctx.background.assure(Class::Cleaning, rate(multiple), borrows);
         let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
         self.needed.0 = rate(if is_awaited { multiple } else { needed });
@@ -187,7 +187,7 @@ mod tests {
         let tuning = Tuning { bulk_bytes_per_second, ..Tuning::default() };
         let mut ctx = Context::new(Config { tuning, ..Config::for_tests() });
         let mut effort = Effort::default();
-        ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+        ctx.background.follow(ctx.now, ctx.pacing.last_pool_round, ctx.counters.busy_micros);
         effort.review(&mut ctx, Pages { here: 50_000, away: 50_000 }, 0);
         ctx.now = Moment(0) + Duration::from_secs(1);
         while effort.is_due(&mut ctx) {
@@ -205,8 +205,8 @@ mod tests {
         let mut moved = Vec::new();
         for millis in 0..5000 {
             let before = effort.records;
-            (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
+            ctx.background.follow(ctx.now, ctx.pacing.last_pool_round, ctx.counters.busy_micros);
             effort.review(&mut ctx, Pages::default(), 0);
             while effort.is_due(&mut ctx) {
                 effort.records(&mut ctx, 1, 400);
@@ -224,8 +224,8 @@ mod tests {
         effort.begin(&ctx, (10_000, 4_000_000), Aim::Space);
         let mut moved = Vec::new();
         for millis in 0..1000 {
-            (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
-            ctx.background.follow(ctx.now, ctx.last_pool_round, ctx.counters.busy_micros);
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
+            ctx.background.follow(ctx.now, ctx.pacing.last_pool_round, ctx.counters.busy_micros);
             effort.review(&mut ctx, Pages::default(), 0);
             while effort.records < 10_000 && effort.is_due(&mut ctx) {
                 effort.records(&mut ctx, 1, 400);
@@ -249,7 +249,7 @@ mod tests {
         let holding_over = |bearable| {
             repaired(|ctx, records| {
                 if records > bearable {
-                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
+                    ctx.pacing.callers_held = ctx.now + Duration::from_nanos(1);
                 }
             })
         };

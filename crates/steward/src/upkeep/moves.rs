@@ -176,7 +176,8 @@ impl Moves {
 
     /// Logs the groups that have been read, while the log has room.
     pub fn log_some(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
-        let mut allowance = AT_ONCE.max((ctx.now - ctx.last_pool_round).as_micros() as usize);
+        let mut allowance =
+            AT_ONCE.max((ctx.now - ctx.pacing.last_pool_round).as_micros() as usize);
         while allowance > 0 {
             let has_ended =
                 |it: &Group| it.reply.get().is_some() || ctx.pool.is_stuck(it.server, ctx.now);
@@ -243,7 +244,7 @@ fn judge(
         it.role == if slot.is_patched() { Role::Patch } else { Role::Value }
             && it.ids.is_empty()
             && it.loss.is_none()
-            && !it.has_expired(ctx.wall)
+            && !it.has_expired(ctx.walls.judging)
     };
     let is_usual = record.is_some_and(is_plain)
         && !slot.is_buried()

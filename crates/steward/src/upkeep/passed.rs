@@ -68,7 +68,7 @@ impl Steward {
         let (passed, passing, timers) =
             (ctx.map.passed, &mut self.passing, &mut self.writes.timers);
         if ctx.may_answer() {
-            passing.follow_wall(ctx.now, ctx.wall);
+            passing.follow_wall(ctx.now, ctx.walls.judging);
         }
         if !passed.is_final() {
             let has_published =
@@ -79,11 +79,12 @@ impl Steward {
             timers.missed = None;
             return;
         }
-        let backlog = timers.nth_key_in(self.reaper.deletes_in_time(), passed.time, ctx.wall.0);
+        let backlog =
+            timers.nth_key_in(self.reaper.deletes_in_time(), passed.time, ctx.walls.judging.0);
         let may_raise = ctx.may_answer() && ctx.now >= passing.distrusted_until;
         let Some(wanted) = timers.missed.take().or(backlog).filter(|_| may_raise) else { return };
         // The time ends keys in all shards, so it takes more than one clock.
-        let time = clocks.reached_by_most(ctx.wall, ctx.now);
+        let time = clocks.reached_by_most(ctx.walls.judging, ctx.now);
         if time >= wanted && time > passed.time && passing.raising.due(ctx.now, RAISE_EVERY) {
             ctx.proposals.push(Proposal::Passed(time));
         }

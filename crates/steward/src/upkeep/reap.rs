@@ -104,7 +104,7 @@ impl Reaper {
         self.written.count(written, ctx.now);
         let speed = spare.unwrap_or(SPEEDS.1).max(SPEEDS.0).max(2 * self.written.per_second());
         // Writes are refused until the walk has ended, if the time that has passed is wrong.
-        let least = if ctx.wall.0 > ctx.expiry_from.0 {
+        let least = if ctx.walls.judging.0 > ctx.walls.setting.0 {
             speed
         } else if self.is_first_walk || ctx.map.globals.space == Space::Crowded {
             spare.unwrap_or(SPEEDS.1).max(LEAST_CHECKS)
@@ -159,7 +159,7 @@ impl Reaper {
             None => {}
         }
         timers.cancel(at, of);
-        self.firing.spend(ctx.last_pool_round, 1, self.speeds[0]);
+        self.firing.spend(ctx.pacing.last_pool_round, 1, self.speeds[0]);
         Some(())
     }
 
@@ -207,7 +207,7 @@ impl Reaper {
         if let Some(&found) = self.found.last().filter(|_| shard.in_upkeep < CHECKS_AT_ONCE) {
             self.check(ctx, shard, queues, found)?;
             self.found.pop();
-            self.checking.spend(ctx.last_pool_round, 1, self.speeds[1]);
+            self.checking.spend(ctx.pacing.last_pool_round, 1, self.speeds[1]);
             return Some(());
         }
         let is_last = self.fetching > 0 && walk.pages_left(shard) == 0;
@@ -216,7 +216,7 @@ impl Reaper {
         }
         let next = walk.next(ctx, shard, Waiter::Reaper);
         self.walking = Some((id, walk));
-        self.checking.spend(ctx.last_pool_round, PAGE_CHECKS, self.speeds[1]);
+        self.checking.spend(ctx.pacing.last_pool_round, PAGE_CHECKS, self.speeds[1]);
         match next {
             Next::Page(page) => self.visit(shard, page),
             Next::Fetching(_) => self.fetching += 1,

@@ -55,7 +55,7 @@ impl Surveyor {
             self.pace.spend(ctx.now, of_all as u64, Survey::RATE);
             let shards =
                 if self.live.is_empty() { std::mem::take(&mut self.shards) } else { Vec::new() };
-            ctx.surveys.push(Survey { name: self.name, shards, live, grown: 0 });
+            ctx.unreported.surveys.push(Survey { name: self.name, shards, live, grown: 0 });
         }
         if !self.shards.is_empty() {
             ctx.wake_at(self.pace.free_at());
@@ -83,13 +83,13 @@ mod tests {
         surveyor.answer(vec![(ShardId(0), 80_000)], &FxHashMap::default(), &mut inventory);
         for parts in 1..=3 {
             (0..2).for_each(|_| surveyor.poll(ctx));
-            assert_eq!(ctx.surveys.len(), parts);
-            assert_eq!(ctx.surveys[parts - 1].shards.is_empty(), parts < 3);
+            assert_eq!(ctx.unreported.surveys.len(), parts);
+            assert_eq!(ctx.unreported.surveys[parts - 1].shards.is_empty(), parts < 3);
             ctx.now = surveyor.pace.free_at();
         }
         surveyor.answer(vec![(ShardId(1), 0)], &FxHashMap::default(), &mut inventory);
         surveyor.poll(ctx);
-        let mut told = Vec::from_iter(ctx.surveys.drain(..).flat_map(|it| it.live));
+        let mut told = Vec::from_iter(ctx.unreported.surveys.drain(..).flat_map(|it| it.live));
         told.sort_unstable();
         assert!(told.into_iter().eq(ids.map(|id| (id, 8))));
     }

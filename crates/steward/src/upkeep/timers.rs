@@ -45,7 +45,7 @@ impl End {
     #[inline]
     pub fn left(self, ctx: &Context) -> Duration {
         match self {
-            Self::Key(at) => ctx.wall.until(at),
+            Self::Key(at) => ctx.walls.judging.until(at),
             Self::Ids(until) if until.has_come(forgetting_time(ctx)) => Duration::ZERO,
             Self::Ids(_) => Duration::MAX,
         }

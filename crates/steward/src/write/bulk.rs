@@ -70,7 +70,7 @@ impl BulkQueue {
             }
             if self.pace.free_at() <= ctx.now {
                 let writes = 1 + first.get().1.length / BYTES_FOR_WRITE;
-                self.pace.spend(ctx.last_pool_round, writes as u64, rate);
+                self.pace.spend(ctx.pacing.last_pool_round, writes as u64, rate);
             }
         }
         let (of, queued) = first.remove();

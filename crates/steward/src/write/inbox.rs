@@ -175,7 +175,7 @@ impl Inbox {
     /// When the writes that have gathered are to get their proof.
     #[inline]
     pub fn proof_due(&self, ctx: &Context) -> Moment {
-        self.emptied + ctx.gathering
+        self.emptied + ctx.pacing.gathering
     }
 
     /// When the next cycle begins. It waits for that proof, but no longer than it has gathered.
@@ -185,7 +185,7 @@ impl Inbox {
             return ctx.now;
         }
         let due = self.proof_due(ctx);
-        if ctx.proofs.held_since() <= due { due + ctx.gathering } else { due }
+        if ctx.proofs.held_since() <= due { due + ctx.pacing.gathering } else { due }
     }
 }
 

@@ -205,8 +205,9 @@ impl KeyQueue {
         let has_seen =
             |at: Moment| self.writes.iter().any(|it| it.may_log_nothing() && it.came < at);
         self.looked.take_if(|look| !has_seen(look.0));
-        let (at, wall) = **self.looked.get_or_insert_with(|| Box::new((ctx.now, ctx.wall)));
-        if self.writes[nth].came < at { wall } else { ctx.wall }
+        let (at, wall) =
+            **self.looked.get_or_insert_with(|| Box::new((ctx.now, ctx.walls.judging)));
+        if self.writes[nth].came < at { wall } else { ctx.walls.judging }
     }
 
     pub fn upkeep_has_logged(&mut self) {

@@ -74,8 +74,10 @@ impl Writes {
     /// For how long writes wait for the thread or the log. To gather for a cycle is no such wait.
     #[inline]
     pub fn delay(&self, ctx: &Context) -> Duration {
-        let for_thread =
-            || self.inbox.delay(ctx.now).saturating_sub(ctx.gathering) + self.queues.ready_delay();
+        let for_thread = || {
+            self.inbox.delay(ctx.now).saturating_sub(ctx.pacing.gathering)
+                + self.queues.ready_delay()
+        };
         self.queues.log_delay(ctx.now) + if self.behind { for_thread() } else { Duration::ZERO }
     }
 

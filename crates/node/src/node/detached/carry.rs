@@ -124,7 +124,7 @@ impl Node {
                 let incarnation = ctx.map.servers[&server].incarnation;
                 let remote = Identity { incarnation, ..Identity::anonymous(Role::MemoryServer) };
                 ctx.pool.opened(at, link, remote, &ctx.map, ctx.now, &mut self.links);
-                ctx.pool_is_due = true;
+                ctx.pacing.pool_is_due = true;
             }
             (News::Reply(body), Some(at)) => {
                 self.pool_frame(at, &body).expect("the reader has checked the reply");
@@ -161,7 +161,7 @@ impl Node {
             *swapping += usize::from(has_swaps);
             self.ctx.pool.push_encoded(at, &verbs, Purpose::Carried { link, has_swaps });
         }
-        self.ctx.pool_is_due = true;
+        self.ctx.pacing.pool_is_due = true;
     }
 
     /// In paced rounds the member is woken once for all servers' replies. If one is late, it finds the others by itself.

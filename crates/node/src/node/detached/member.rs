@@ -165,13 +165,13 @@ impl Node {
         if lender.standing.due(ctx.now, STANDING) || is_news {
             let on_boot_clock = |shown: Moment| shown.before(ctx.missed.total());
             let mut own_wall = WallBound::default();
-            own_wall.heard(ctx.wall.0, ctx.now);
+            own_wall.heard(ctx.walls.judging.0, ctx.now);
             let leases = ctx.peers.tables_leases();
             let budget = self.life.steward.copy_budget();
             self.outbox.tell_reader(ForReader::Standing(Standing {
                 lease: ctx.lease,
                 tables: leases.map(|(steward, it)| (steward, on_boot_clock(it.asked))).collect(),
-                wall_bounds: [ctx.wall_bound.retimed(on_boot_clock), own_wall],
+                wall_bounds: [ctx.walls.bound.retimed(on_boot_clock), own_wall],
                 copy_budget: budget.saturating_sub(self.reader.copies().bytes()),
             }));
         }

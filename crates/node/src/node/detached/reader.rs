@@ -160,7 +160,7 @@ impl Node {
         let held = |(steward, asked)| (steward, Lease { asked: ctx.missed.shown_at(asked) });
         borrowed.leases.clear();
         borrowed.leases.extend(tables.into_iter().filter(|it| it.1 != Moment(0)).map(held));
-        [ctx.wall_bound, borrowed.members_wall] =
+        [ctx.walls.bound, borrowed.members_wall] =
             wall_bounds.map(|it| it.retimed(|at| ctx.missed.shown_at(at)));
         ctx.lease = lease;
         (borrower.copy_budget, borrower.has_leases) = (copy_budget, true);

@@ -10,7 +10,7 @@ use hotshard_format::time::Uptime;
 fn uptime(ctx: &Context) -> Uptime {
     match upheld(Rule::SharedClock) {
         true => ctx.map.ageing.uptime,
-        false => Uptime((ctx.own_wall.0 / 1000) as u32),
+        false => Uptime((ctx.walls.own.0 / 1000) as u32),
     }
 }
 

@@ -106,7 +106,8 @@ impl WriteStep<'_> {
             }
         };
         state.take_notes(self.ctx, &key);
-        let (old, expired) = (place.map_or(Slot::UNUSED, |it| it.1), state.expire(self.ctx.wall));
+        let (old, expired) =
+            (place.map_or(Slot::UNUSED, |it| it.1), state.expire(self.ctx.walls.judging));
         let may_leave_record = self.has_claim(old, 0, Cause::Request);
         let own_record = own.and_then(|(.., record)| record);
         if expired && !may_leave_record && state.record(&key).is_some() {
@@ -119,7 +120,7 @@ impl WriteStep<'_> {
         }
         self.ctx.counters.expirations += u64::from(expired);
         if expired && matches!(self.queue.writes()[0].write, Write::Inspect) {
-            own_record.inspect(|record| self.timers.note_lookup(*record, self.ctx.wall));
+            own_record.inspect(|record| self.timers.note_lookup(*record, self.ctx.walls.judging));
         }
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let lacks_slot =

@@ -78,7 +78,7 @@ pub fn longest_entry(settings: &Settings) -> usize {
 #[inline]
 pub fn terms(ctx: &Context, key: &[u8], until: Until) -> Terms {
     let room = longest_entry(&ctx.map.settings) - key.len();
-    Terms { wall: ctx.wall, from: ctx.expiry_from, until, room, turn: ctx.turn.fresh() }
+    Terms { wall: ctx.walls.judging, from: ctx.walls.setting, until, room, turn: ctx.turn.fresh() }
 }
 
 #[inline]

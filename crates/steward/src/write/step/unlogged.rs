@@ -42,7 +42,7 @@ impl WriteStep<'_> {
             let key = &self.queue.writes()[nth].key[..];
             let is_own = |record: &Record<'_>| record.key == key && record.role != Role::Chunk;
             let own = records.clone().flatten().find(is_own);
-            let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
+            let (wall, passed) = (self.ctx.walls.judging, self.ctx.map.passed_for_all());
             let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
             let write = &self.queue.writes()[nth].write;
             let has_chunks = !state.ids.chunks().numbers().is_empty();

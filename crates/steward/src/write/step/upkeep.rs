@@ -73,7 +73,7 @@ impl WriteStep<'_> {
         }
         let sheds = self.sheds_ids() && !self.is_in_victim(slot);
         let may_change =
-            |it: Record<'_>| it.has_expired(self.ctx.wall) || sheds && !it.ids.is_empty();
+            |it: Record<'_>| it.has_expired(self.ctx.walls.judging) || sheds && !it.ids.is_empty();
         if readings.record(slot.own()).flatten().is_some_and(may_change) {
             slot
         } else {
@@ -133,7 +133,7 @@ impl WriteStep<'_> {
             let mut state = State::of(self.ctx, record);
             self.ids.meet(state.ids.newest_until().max(state.known.unwrap_or_default()));
             state.take_notes(self.ctx, record.key);
-            state.expire(self.ctx.wall);
+            state.expire(self.ctx.walls.judging);
             let length = state.record(record.key).map(|left| left.length());
             let moves_patch = self.moves_patch_alone(slot);
             let may_rewrite = self.may_change(slot, length, Cause::Upkeep);
