@@ -46,7 +46,7 @@ All four were found by reading the rules, and none by the damage with no aim. Th
 `final` is [the earlier recorder](breaking-disputes.md#the-recorder) with the first three rows above added. It ran on e447b085 with seed 480797, on 12 cores.
 Its eight recorded runs cover both routes, the port and the library, and it plays 13 scenarios of the fault runner.
 
-| What the brief or [the manual](../../docs/promises.md) promises | Evidence | Held |
+| What the design or [the manual](../../docs/promises.md) promises | Evidence | Held |
 |---|---|---|
 | Each key is linearizable, and no read is older than an acknowledged write. | 1,449,000 reads and 551,000 writes, through 597 moves and 76 evictions | Yes |
 | A node that is paused or cut off serves nothing stale. | 35,838 answered reads that were sent to such nodes | Yes |

@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 [Who counts](../../../docs/internals/who-counts.md) gives the design. This entry has every case and limit, as they stand in 0.4.0.
-It uses the [code's names](../../../docs/glossary.md#names-in-the-code). Short paths are in `crates/coordinator/src`.
+It uses the [code's names](../../../docs/internals/glossary.md#names-in-the-code). Short paths are in `crates/coordinator/src`.
 
 | Word | Meaning |
 |---|---|

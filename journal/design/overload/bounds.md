@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 [Architecture](../../../docs/internals/architecture.md#overload) gives the design. This entry has each bound on a node's queues and memory, as they stand in 0.4.0.
-It uses the [code's names](../../../docs/glossary.md#names-in-the-code).
+It uses the [code's names](../../../docs/internals/glossary.md#names-in-the-code).
 
 ## Overload
 

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-**The problem.** On [75 lent machines](../../measurements/first-run-with-credit.md) with no fault, 36,440 of 65,536 shards moved in 14 minutes, and a server was set aside three times.
+**The problem.** On [75 separate machines](../../measurements/first-run-with-credit.md) with no fault, 36,440 of 65,536 shards moved in 14 minutes, and a server was set aside three times.
 A ping took 7 ms there and 68 at p99, and the [judge](one-judge.md) emptied nodes that took 15 to 24 ms. No client could have told the difference, since every auction met a worse delay somewhere else.
 
 ## A model first

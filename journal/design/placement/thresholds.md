@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 [Coordinators](../../../docs/internals/coordinators.md) gives the design. This entry has its timings, thresholds and limits, as they stand in 0.4.0.
-It uses the [code's names](../../../docs/glossary.md#names-in-the-code). Short paths are in `crates/control/src`.
+It uses the [code's names](../../../docs/internals/glossary.md#names-in-the-code). Short paths are in `crates/control/src`.
 
 Some waits are longer than a leader may last, such as those for a stuck recoverer or cleaning round. Every coordinator times them from the log (`ages.rs`),
 and hears the stewards' surveys (`stock/mod.rs`). A new leader carries them on, but watches for 0.9 s itself before it gives anything up.

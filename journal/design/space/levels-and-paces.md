@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 [Space](../../../docs/internals/space.md) gives the design. This entry has its levels, paces and exceptions, as they stand in 0.4.0. [A queue](../log/victim-queue.md) has since replaced the rounds.
-It uses the [code's names](../../../docs/glossary.md#names-in-the-code).
+It uses the [code's names](../../../docs/internals/glossary.md#names-in-the-code).
 
 ## Cleaning rounds
 

@@ -3,7 +3,7 @@
 Date: 2027-01-08
 
 [Testing](../../../docs/internals/testing.md) gives the design. This entry has the tools' faults, checks and tolerances, as they stand in 0.4.0.
-It uses the [code's names](../../../docs/glossary.md#names-in-the-code).
+It uses the [code's names](../../../docs/internals/glossary.md#names-in-the-code).
 
 ## A run
 
