@@ -59,11 +59,12 @@ fn ask(access: &Access, address: &Address) -> Result<InfoDict> {
     access.connect(address, ProtocolVersion::RESP2)?.ask(cmd("INFO").arg(("server", "replication")))
 }
 
-/// A primary's replicas, each with the seconds since it last reported.
+/// A primary's replicas, each with the seconds since it last reported. A client that takes a backup
+/// is listed as one too, but has no port.
 fn listed(info: &InfoDict) -> impl Iterator<Item = (Address, u64)> {
     (0..).map_while(|nth| info.get::<String>(&format!("slave{nth}"))).filter_map(|line| {
         let part = |name| line.split(',').find_map(|it| it.strip_prefix(name));
         let address = Address { host: part("ip=")?.into(), port: part("port=")?.parse().ok()? };
-        Some((address, part("lag=")?.parse().ok()?))
+        (address.port != 0).then_some((address, part("lag=")?.parse().ok()?))
     })
 }

@@ -214,6 +214,23 @@ fn a_copy_that_filled_the_pool_goes_on_once_the_source_is_smaller() {
 
 #[test]
 #[ignore = "needs valkey-server"]
+fn a_backup_of_the_source_is_no_replica() {
+    let rig = Rig::new();
+    let mut source = Valkey::start(&rig, "--repl-diskless-sync-delay 0");
+    tell(&mut source.connect(), "SET budget 100");
+    // This is what `valkey-cli --rdb` sends.
+    let mut backup = source.connect();
+    backup.send_packed_command(&redis::cmd("SYNC").get_packed_command()).unwrap();
+    source.process.until_it_says(&rig, "asks for synchronization", 1);
+    let mut sync = source.sync(&rig, "--follow");
+    sync.until_it_says(&rig, FOLLOWING, 1);
+    assert_eq!(ask::<u32>(&mut source.connect(), "CLIENT KILL TYPE replica"), 1);
+    sync.signal(Signal::TERM);
+    sync.ends(&rig, true, "the same 1 keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
 fn a_primary_that_was_replaced_without_its_knowledge_is_no_success() {
     let rig = Rig::new();
     let source = Valkey::start(&rig, "--repl-diskless-sync-delay 0");
