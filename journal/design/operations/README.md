@@ -16,3 +16,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [encrypted-links](encrypted-links.md) | 2027-01-10 | How links are encrypted, what that costs, and how secrets change in a running cluster. |
 | [rolling-upgrades](rolling-upgrades.md) | 2027-01-10 | How two releases serve together, how that is tested, and how the Helm chart restarts pods. |
 | [the-nodes-crates](the-nodes-crates.md) | 2027-01-10 | Why the node is six crates, and what that costs. |
+| [a-shorter-manual](a-shorter-manual.md) | 2027-01-10 | What the users' pages keep, what moved to the internals, and why they are not half as long. |
