@@ -5,7 +5,7 @@
 //!
 //! | Kind | Messages | Leaves |
 //! |---|---|---|
-//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart. With time to spare, single keys wait only for the last one's answers |
+//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart or as soon as one is full. With time to spare, single keys wait only for the last one's answers |
 //! | Prompt | A steward's replies and its watermark; the reads that follow an answer | At once; when the round's answers are in |
 //! | Patient | Writes on their way to a steward, and upkeep | With the link's next frame, or when it has been quiet for the *patience* |
 //!
@@ -200,7 +200,9 @@ impl Scheduler {
 
     /// Takes note of a round that uses this many links for this many new keys.
     pub fn round_began(&mut self, links: usize, keys: usize, now: Moment) {
-        self.period.note_round(links, keys);
+        // A late round has more keys, which says nothing of how full the period makes frames.
+        let on_time = self.period.get().div_duration_f32(now - self.last_round).min(1.0);
+        self.period.note_round(links, (keys as f32 * on_time) as usize);
         self.last_round = now;
     }
 
@@ -422,6 +424,23 @@ mod tests {
         scheduler.job_arrived(2, at(1), Moment::NEVER);
         scheduler.round_has_lookups(started(1), at(1));
         scheduler
+    }
+
+    /// Writes gather by the period, so one that fell in an overload would add frames to it.
+    #[test]
+    fn rounds_that_are_late_do_not_shorten_the_period() {
+        let period = |late: u64| {
+            let (mut scheduler, mut now) = (Scheduler::default(), 0);
+            scheduler.set_cluster_size(40, 12);
+            for _ in 0..1000 {
+                let gap = late.max(scheduler.period.get().as_micros() as u64);
+                now += gap;
+                scheduler.round_began(7, gap as usize / 4, at(now));
+                scheduler.period.note_load(0.95);
+            }
+            scheduler.period.get().as_micros()
+        };
+        assert!([0, 8000].map(period).iter().all(|it| (1650..1850).contains(it)));
     }
 
     #[test]

@@ -50,6 +50,8 @@ pub(crate) struct Line {
     blocked: (Moment, Moment),
     /// The keys that such a round has lately begun, and the seconds since the one before.
     drain: (f32, f32),
+    /// The most keys that the last round could take, unless the window stopped it.
+    pub quota: Option<usize>,
 }
 
 impl Line {
@@ -82,6 +84,11 @@ impl Line {
         }
         let came = self.first.map(|(_, came)| came).or(self.batches.front().map(|it| it.came));
         self.is_blocked && now - came.unwrap_or(now) > limit
+    }
+
+    #[inline]
+    fn fills_round(&self) -> bool {
+        self.quota.is_some_and(|quota| self.keys >= quota)
     }
 
     #[inline]
@@ -172,8 +179,17 @@ impl Waiting {
 
     /// Whether a round would take any key, with so many bytes under way.
     pub fn can_start(&self, bytes: usize, window: usize) -> bool {
+        self.any_open(bytes, window, |line| line.len() > 0)
+    }
+
+    /// Whether it would take as many as it may.
+    pub fn fills_round(&self, bytes: usize, window: usize) -> bool {
+        self.any_open(bytes, window, Line::fills_round)
+    }
+
+    fn any_open(&self, bytes: usize, window: usize, is_it: impl Fn(&Line) -> bool) -> bool {
         let window = if self.is_held_back { 0 } else { window };
-        self.shallow.len() > 0 && bytes < window || self.deep.len() > 0 && bytes < window / 2
+        is_it(&self.shallow) && bytes < window || is_it(&self.deep) && bytes < window / 2
     }
 
     pub fn len(&self) -> usize {
