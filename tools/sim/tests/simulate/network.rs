@@ -27,15 +27,16 @@ fn crowded_hosts_refuse_no_update() {
 /// A round begins some 2,000 keys, and a period brings 3,000.
 #[test]
 fn a_long_period_does_not_bound_a_bidders_rate() {
-    let sizes = Sizes { nodes: Some(1), auctions: Some(30_000), deadline: Some(200), ..small() };
+    let sizes = Sizes { nodes: Some(1), auctions: Some(30_000), seconds: Some(1), ..small() };
     let tally = assert_passes(2, |seed| {
-        let mut plan = Plan::with_links(Links::Cloud, Sizes { seconds: Some(1), ..sizes }, seed);
+        let mut plan = Plan::with_links(Links::Cloud, sizes, seed);
         plan.setup.network = Some(Network { round_trip: 4 * MILLI, ..Network::QUIET });
         plan.setup.tuning.gather = std::time::Duration::from_millis(5);
         plan
     });
     let auctions = tally.figures.of(Request::Lookups);
     assert!(auctions.completed > 55_000 && auctions.refused == 0, "{}", tally.figures);
+    assert!(auctions.quantile(0.5) < 20 * MILLI, "{}", tally.figures);
 }
 
 #[test]
