@@ -32,6 +32,8 @@ fn a_long_period_does_not_bound_a_bidders_rate() {
         let mut plan = Plan::with_links(Links::Cloud, sizes, seed);
         plan.setup.network = Some(Network { round_trip: 4 * MILLI, ..Network::QUIET });
         plan.setup.tuning.gather = std::time::Duration::from_millis(5);
+        // The other clients give some lookups less time than a round trip takes.
+        plan.load.rate = 1;
         plan
     });
     let auctions = tally.figures.of(Request::Lookups);
