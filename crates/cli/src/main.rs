@@ -34,7 +34,7 @@ enum Command {
     Status(admin::status::Args),
     /// Watch load, hot keys, moves and repair as they happen
     Top(top::Args),
-    /// Store the rows of a CSV file, a JSON Lines file or a dump
+    /// Store the rows of CSV, JSON Lines or Parquet files, or of a dump
     Load(transfer::load::Args),
     /// Copy every key of a live cluster into a file
     Dump(transfer::dump::Args),

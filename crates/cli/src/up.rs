@@ -149,7 +149,7 @@ fn announce(cluster: &Cluster, args: &Args, memory: u64) -> Result<()> {
     let (memory, dir) = (ByteSize(memory), args.dir.display());
     let ledger = cluster.manifest().of(Role::Ledger).flat_map(|ledger| &ledger.data);
     let ledger = String::from_iter(
-        ledger.map(|data| format!("Its changes:   hotshard tail {}\n  ", data.display())),
+        ledger.map(|data| format!("Ledger feed:   hotshard tail {}\n  ", data.display())),
     );
     say(format!(
         "Serving with {nodes} nodes and {memory_servers} memory servers of {memory}.\n  \

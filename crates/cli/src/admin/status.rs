@@ -47,11 +47,15 @@ fn describe(overview: &Overview, access: &Access) -> String {
     let status = &overview.status;
     let mut lines = vec![verdict(status)];
     lines.extend(status.warnings.iter().map(|warning| format!("WARNING: {warning}")));
-    lines.extend(summary(status));
-    lines.extend(racks(overview));
     let releases = BTreeSet::from_iter(overview.releases().filter_map(|it| it.2));
     let names = Vec::from_iter(releases.iter().map(Release::to_string)).join(" and ");
-    lines.push(format!("Version  {}; the processes run {names}", status.cluster_version));
+    // A coordinator that is starting has no map yet, and its zeros would look like an empty cluster.
+    let has_map = !status.cluster_version.is_empty();
+    if has_map {
+        lines.extend(summary(status));
+        lines.extend(racks(overview));
+        lines.push(format!("Version  {}; the processes run {names}", status.cluster_version));
+    }
     let release_of = |address: &str| {
         let release = overview.releases().filter(|it| it.1 == address).last().and_then(|it| it.2);
         release.filter(|_| releases.len() > 1).map(|it| format!(", {it}")).unwrap_or_default()
@@ -73,7 +77,6 @@ fn describe(overview: &Overview, access: &Access) -> String {
             format!("{shards} shards, {busy:.0}% busy, {lookups} lookups/s, {writes} writes/s");
         (&node.address, node_state(node), load + &in_rack(node.rack))
     });
-    section("Nodes", nodes.collect());
     let servers = status.server_list.iter().map(|server| {
         (
             &server.address,
@@ -81,7 +84,10 @@ fn describe(overview: &Overview, access: &Access) -> String {
             usage(server.used_bytes, server.region_bytes) + &in_rack(server.rack),
         )
     });
-    section("Memory servers", servers.collect());
+    if has_map {
+        section("Nodes", nodes.collect());
+        section("Memory servers", servers.collect());
+    }
     let coordinators = overview.coordinators.iter().map(|coordinator| {
         (
             &coordinator.address,
@@ -90,6 +96,11 @@ fn describe(overview: &Overview, access: &Access) -> String {
         )
     });
     section("Coordinators", coordinators.collect());
+    if !status.ledger_list.is_empty() {
+        let rack = |it: &NodeStatus| it.rack.map(|rack| format!("in {rack}")).unwrap_or_default();
+        let ledgers = status.ledger_list.iter().map(|it| (&it.address, node_state(it), rack(it)));
+        section("Ledgers", ledgers.collect());
+    }
     lines.join("\n")
 }
 
@@ -218,6 +229,27 @@ mod tests {
         let node_list: Vec<NodeStatus> = nodes.iter().map(node).collect();
         let nodes = node_list.iter().filter(|node| node.alive).count() as u32;
         verdict(&Status { healthy: true, first_nodes: 2, nodes, node_list, ..Status::default() })
+    }
+
+    #[test]
+    fn a_coordinator_without_a_map_shows_no_empty_cluster() {
+        let health = Some(Health::default());
+        let overview = Overview {
+            status: Status { problems: vec!["no leader".into()], ..Status::default() },
+            coordinators: vec![CoordinatorStatus {
+                id: 0,
+                address: "a:1".into(),
+                release: None,
+                health,
+            }],
+            coordinator_counters: Default::default(),
+        };
+        let access =
+            Access { coordinators: vec![], secret: None, admin_secret: None, processes: vec![] };
+        assert_eq!(
+            describe(&overview, &access),
+            "NOT HEALTHY: no leader\n\nCoordinators\n  a:1  starting    id 0"
+        );
     }
 
     #[test]

@@ -138,6 +138,12 @@ fn a_hash_is_read_from_json_lines_and_from_a_dump() {
 }
 
 #[test]
+fn json_lines_with_other_names_say_that_no_flag_renames_them() {
+    let error = read("a.jsonl --key-column id", r#"{"id": 1, "value": 2}"#).unwrap_err();
+    assert!(error.contains("`id`") && error.contains("--key-column do not apply"), "{error}");
+}
+
+#[test]
 fn a_bad_file_is_reported_with_its_line_and_cause() {
     let long_key = format!("key,value\n{},1\n", "k".repeat(MAX_KEY + 1));
     let endless = format!("key,value\na,\"{}", "x\n".repeat(MAX_ROW_BYTES));

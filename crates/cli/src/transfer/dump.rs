@@ -131,7 +131,7 @@ fn to_file(args: &Args) -> Result<Summary> {
         let earlier = || format!("the earlier dump is kept as {},", kept.display());
         notes.add(
             earlier,
-            "since an older release made it, or data may have been lost after it was made",
+            "since it is from another cluster or release, or data may have been lost after it was made",
         );
     }
     notes.fresh().iter().for_each(note);

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use hotshard_cluster::{Manifest, PortRange, Role, Signal, Spec};
-use redis::Commands;
+use redis::{Commands, ConnectionLike};
 use rustix::process::{Pid, kill_process, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,7 +20,8 @@ struct Place {
 
 impl Place {
     fn new() -> Self {
-        let ports = PortRange::reserve(Spec::new("", "").ports().unwrap()).unwrap();
+        let largest = Spec { ledger: vec![String::new()], ..Spec::new("", "") };
+        let ports = PortRange::reserve(largest.ports().unwrap()).unwrap();
         Self { dir: tempfile::tempdir().unwrap(), ports }
     }
 
@@ -45,9 +46,13 @@ impl Place {
     }
 
     fn up(&self) -> (Running, Manifest) {
+        self.start(self.up_command())
+    }
+
+    fn start(&self, mut up_command: Command) -> (Running, Manifest) {
         let read = || Manifest::read(&self.dir.path().join("hotshard-local")).ok();
         let earlier = read();
-        let up = Running::start(self.up_command().stdout(Stdio::null()));
+        let up = Running::start(up_command.stdout(Stdio::null()));
         eventually("cluster.json is written", || read().is_some_and(|new| Some(new) != earlier));
         (up, read().unwrap())
     }
@@ -84,6 +89,54 @@ fn up_serves_stops_on_a_signal_and_starts_empty_in_a_used_folder() {
         assert!(up.stop(signal));
         assert!(all_ended(&manifest));
     }
+}
+
+/// The commands that need only `up`, on other ports and with less memory. A comment gives a reply's numbers.
+#[test]
+fn the_readmes_first_commands_do_what_it_says() {
+    let readme = include_str!("../../../../README.md");
+    let (first, _) = readme.split_once("## Use it from Rust").unwrap();
+    let blocks = first.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let place = Place::new();
+    let (mut up, mut replies_checked) = (None, 0);
+    for line in blocks.flat_map(str::lines) {
+        let (command, comment) = line.split_once('#').unwrap_or((line, ""));
+        match Vec::from_iter(command.split_whitespace())[..] {
+            ["cargo", "install", ..] | ["hotshard", "demo"] => {}
+            ["hotshard", "up", ref flags @ ..] => {
+                let mut command = place.command("up");
+                command.args(flags).args([
+                    "--memory",
+                    "256MiB",
+                    "--port",
+                    &place.ports.first().to_string(),
+                ]);
+                up = Some(place.start(command).0);
+            }
+            ["hotshard", name, ref rest @ ..] => _ = succeeds(place.command(name).args(rest)),
+            ["printf", ..] => {
+                _ = succeeds(Command::new("sh").args(["-c", command]).current_dir(&place.dir))
+            }
+            ["redis-cli", "-p", port, name, ref rest @ ..] => {
+                let mut node = place.redis(port.parse::<u16>().unwrap() - 7379);
+                let reply = node.req_command(redis::cmd(name).arg(rest)).unwrap();
+                assert!(!matches!(reply, redis::Value::ServerError(_)), "{line}: {reply:?}");
+                if let Ok(numbers @ [_, _, ..]) =
+                    redis::from_redis_value::<Vec<i64>>(reply).as_deref()
+                {
+                    let numbers = Vec::from_iter(numbers.iter().map(i64::to_string)).join(", ");
+                    let said = comment.rsplit(':').next().unwrap().split('.').next().unwrap();
+                    assert_eq!(numbers, said.trim(), "{line}");
+                    replies_checked += 1;
+                }
+            }
+            _ => panic!("this test does not know how to run {line:?}"),
+        }
+    }
+    assert_eq!(replies_checked, 3);
+    let has_ledger = || succeeds(&mut place.command("status")).contains("\nLedgers\n  ledger-0 ");
+    eventually("status lists the ledger", has_ledger);
+    assert!(up.unwrap().stop(Signal::INT));
 }
 
 #[test]

@@ -257,6 +257,12 @@ fn explain(line: &str, error: serde_json::Error) -> anyhow::Error {
         )
     } else if is_followed() {
         anyhow!("there is more after the object, as when a joined file lacks its last line break")
+    } else if error.to_string().starts_with("unknown field") {
+        anyhow!(
+            "{}. Flags such as --key-column do not apply to JSON Lines, so rename the members \
+             first, as with jq -c '{{key: .id, value: .budget}}'",
+            without_line(error)
+        )
     } else {
         without_line(error)
     }
