@@ -42,3 +42,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [a-period-that-follows-load](a-period-that-follows-load.md) | 2027-01-10 | How servers tell their load, rounds that wait for answers, replies at once, and what each gained and cost. Partly replaced by [a-lower-ceiling](a-lower-ceiling.md). |
 | [fewer-wakes](fewer-wakes.md) | 2027-01-10 | What a wake costs a crowded bidder, callers that rest with their node, and a cycle that counts its replies' frames. |
 | [a-lower-ceiling](a-lower-ceiling.md) | 2027-01-10 | The steps of the slowest auctions, a period that grew for nothing and fell in an overload, and the changes that gained nothing. |
+| [full-rounds](full-rounds.md) | 2027-01-10 | A round that begins as soon as it is full, and why twice the capacity still gives less than the best rate. |

@@ -70,8 +70,37 @@ The figures are in [the performance page](../../../docs/performance.md#encryptio
 I had guessed that a seventh more work would show as a little more latency. But the servers were already at 80 to 93% in these runs. The nodes answer a higher load with longer periods, and then the servers are full, so the p99 of two of the three set-ups rose more than tenfold.
 The highest rate that passes with encryption was not searched for.
 
-**What stands in the way is the cipher.** That EPYC has VAES and no AVX-512, and aws-lc 0.48 has vector code only for AVX-512, so it runs the older AES-NI code there. ring has a VAES path for AVX2, and is the next thing to try.
-Changing would also concern the Redis port, since there is to be one crate.
+**What stands in the way is the cipher.** That EPYC has VAES and no AVX-512, and aws-lc 0.48 has vector code only for AVX-512, so it runs the older AES-NI code there.
+
+## Other providers
+
+`trial/ciphers` in commit aa3173ff seals one record in place. These are nanoseconds at the best of nine tries, on that kind of EPYC and on a crowded Xeon with AVX-512.
+
+| | EPYC: 64 bytes | 2,000 | 8,000 | 32,000 | Xeon: 64 | 2,000 | 8,000 | 32,000 |
+|---|---|---|---|---|---|---|---|---|
+| **aws-lc, AES-128-GCM** | 215 | 1,098 | 3,875 | 14,930 | 100 | 235 | 633 | 3,527 |
+| ring 0.17.14 | 100 | 519 | 1,784 | 6,921 | 87 | 291 | 899 | 3,386 |
+| graviola 0.4.6 | 165 | 927 | 3,270 | 12,713 | 118 | 373 | 782 | 2,723 |
+| aws-lc, ChaCha20-Poly1305 | 240 | 1,562 | 5,633 | 21,949 | 233 | 1,248 | 4,361 | 16,959 |
+| A copy | 9 | 33 | 183 | 822 | 16 | 16 | 57 | 819 |
+
+A record's fixed cost is that of 400 to 1,000 bytes, and a busy server's replies have over 10,000. So larger records have nothing to give, and neither has the other cipher. The copy is a twentieth of the cipher's cost on the EPYC, where the cost matters most.
+
+The same commit has ring on the links behind a switch. These are runs of 1 s in the pool slice on that EPYC, from a host that withheld much time. Times are in ms, and a dash stands for a pair of runs that completed under 99%.
+
+| Links to the pool | 3M: p50 | p99 | 4.17M: lookups completed, M a second | p99 |
+|---|---|---|---|---|
+| Plain | 1.6, 2.0 | 2.5, 3.1 | All | 4.4, 3.7 |
+| aws-lc | 2.4, 6.6, - | 4.3, 35, - | 4.2, 4.0, 3.7, 3.9 | - |
+| ring | 3.1, 3.2, 2.3, 2.8 | 7.2, 8.5, 3.3, 8.3 | Over 99% | 24, 170, 28, 12.5 |
+
+**ring halves the cipher's cost on processors that have VAES and no AVX-512, and we still kept aws-lc.**
+
+- It gains nothing on the Xeon, and a full server still misses the latency limits with it.
+- As the one crate, it would take from the Redis port what 0.5.0 has: certificates with P-521 or with RSA keys of over 4,096 bits, and the post-quantum key exchange. An upgrade would then stop a port that works today.
+- Cargo joins features. With both providers switched on, rustls has no default, and `ClientConfig::builder()` panics in a bidder that uses rustls with its default features. That also holds if only the links use ring.
+
+**So what limits encryption is aws-lc's AES-GCM without AVX-512,** at 0.47 ns a byte against 0.11 with it. Memory servers should have AVX-512 until aws-lc has vector code for AVX2, which would need no change here.
 
 ## Changing the secret
 
