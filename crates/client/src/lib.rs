@@ -59,6 +59,8 @@ pub use flow::Flow;
 pub use give_up::less_hand_back;
 #[doc(hidden)]
 pub use hotshard_format::feed::SURE_NOTE_BYTES;
+#[doc(hidden)]
+pub use hotshard_format::fields::Large;
 pub use hotshard_format::fields::{Field, Fields, FieldsBuf};
 pub use hotshard_format::members::{Members, MembersBuf};
 pub use hotshard_format::record::{Content, Kind};

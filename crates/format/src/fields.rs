@@ -4,13 +4,18 @@
 //! A field that expires has a *mark* with its time before it, and a hash with such fields begins with a
 //! mark of the earliest. A mark starts as a length in a spelling that no length has.
 
+mod index;
+
 use std::collections::HashMap;
 use std::fmt;
 
 use indexmap::IndexMap;
-use memchr::memmem;
+use memchr::arch::all::packedpair::HeuristicFrequencyRank;
+use memchr::memmem::FinderBuilder;
 use serde::{Deserialize, Serialize};
 
+use self::index::Index;
+pub use self::index::Large;
 use crate::encoding::append;
 use crate::time::{NotAhead, UnixMillis};
 
@@ -20,6 +25,8 @@ const FEW_NAMES: usize = 16;
 const FEW_IN: (usize, usize) = (4, 4 << 10);
 /// From this length on, it pays to look for a name's bytes before going through the fields.
 const LONG: usize = 1 << 10;
+/// One byte in so many shows which are rare, up to this many.
+const SAMPLE: (usize, usize) = (64, 128);
 /// Fields of equal lengths are passed this many at a time. Where they differ, that is tried again after so many.
 const RUN: usize = 8;
 const BETWEEN_RUNS: usize = 64;
@@ -38,8 +45,16 @@ pub struct Field<'a> {
 }
 
 /// The fields of a hash, borrowed from where its value lies.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Fields<'a>(&'a [u8]);
+#[derive(Clone, Copy, Default)]
+pub struct Fields<'a>(&'a [u8], Option<&'a Large>);
+
+impl PartialEq for Fields<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Fields<'_> {}
 
 /// Fields to send with a write. If a name comes twice, its last value counts.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +72,19 @@ impl<'a> Fields<'a> {
     /// The fields in the value of a key that holds a hash.
     #[inline]
     pub fn new(value: &'a [u8]) -> Self {
-        Self(value)
+        Self(value, None)
+    }
+
+    /// Lets searches use the index of `large`, for as long as these fields are the whole of that.
+    #[doc(hidden)]
+    #[inline]
+    pub fn within(self, large: Option<&'a Large>) -> Self {
+        Self(self.0, large)
+    }
+
+    #[inline]
+    fn index(self) -> Option<&'a Index> {
+        self.1.filter(|large| std::ptr::eq(&large[..], self.0))?.index()
     }
 
     /// The names and values, oldest field first.
@@ -81,7 +108,11 @@ impl<'a> Fields<'a> {
     /// The value of one field.
     #[inline]
     pub fn get(self, name: impl AsRef<[u8]>) -> Option<&'a [u8]> {
-        Some(self.find_from(&mut { self }, name.as_ref())?.value)
+        let field = match self.index() {
+            Some(index) => index.find(self.0, name.as_ref()),
+            None => self.find_from(&mut { self }, name.as_ref()),
+        };
+        Some(field?.value)
     }
 
     /// The value of each of these fields. However many they are, the time is linear.
@@ -99,11 +130,13 @@ impl<'a> Fields<'a> {
     ) -> impl ExactSizeIterator<Item = Option<Field<'a>>> {
         let (count, few) =
             (names.len(), if self.0.len() < FEW_IN.1 { FEW_NAMES } else { FEW_IN.0 });
-        let found = if count > few { self.find_all(names.by_ref()) } else { Vec::new() };
-        let mut rest = self;
-        (0..count).map(move |nth| match found.get(nth) {
-            Some(&field) => field,
-            None => self.find_from(&mut rest, names.next()?.as_ref()),
+        let (index, mut rest) = (self.index(), self);
+        let in_one_pass = count > few && index.is_none();
+        let found = if in_one_pass { self.find_all(names.by_ref()) } else { Vec::new() };
+        (0..count).map(move |nth| match (found.get(nth), index) {
+            (Some(&field), _) => field,
+            (None, Some(index)) => index.find(self.0, names.next()?.as_ref()),
+            (None, None) => self.find_from(&mut rest, names.next()?.as_ref()),
         })
     }
 
@@ -149,9 +182,9 @@ impl<'a> Fields<'a> {
     /// the fields into the cache, and for an absent name it is nearly always all the work.
     #[inline(never)]
     fn skip_toward(mut self, name: &[u8], stop: usize) -> Self {
-        let Some(at) = memmem::find(&self.0[..self.0.len() - stop], name) else {
-            return Self::default();
-        };
+        let bytes = &self.0[..self.0.len() - stop];
+        let finder = FinderBuilder::new().build_forward_with_ranker(Sample::of(bytes), name);
+        let Some(at) = finder.find(bytes) else { return Self::default() };
         self.skip(self.0.len() - at + 1);
         self
     }
@@ -200,7 +233,7 @@ impl<'a> Fields<'a> {
 
     /// Counts the fields.
     pub fn len(mut self) -> usize {
-        self.skip(0)
+        self.index().map_or_else(|| self.skip(0), |index| index.count)
     }
 
     /// Finds a field of a stored hash, and its place.
@@ -214,7 +247,7 @@ impl<'a> Fields<'a> {
         let length = field.expires.map_or(0, |_| MARK_BYTES)
             + encoded_length(field.name)
             + encoded_length(field.value);
-        let before = Self(&self.0[..self.0.len() - after.0.len() - length]);
+        let before = Self::new(&self.0[..self.0.len() - after.0.len() - length]);
         Cut { field: Some(field), name, earliest, others: [before, after] }
     }
 
@@ -256,7 +289,7 @@ impl<'a> Fields<'a> {
             expires = take_mark(&mut self.0, EXPIRES);
         }
         let (start, name, value) = (self.0, take_part(&mut self.0)?, take_part(&mut self.0)?);
-        Some((Field { name, value, expires }, Self(&start[..start.len() - self.0.len()])))
+        Some((Field { name, value, expires }, Self::new(&start[..start.len() - self.0.len()])))
     }
 
     /// These fields with the `given` ones set, and the number of those that are new. Unless
@@ -316,6 +349,25 @@ impl Cut<'_> {
 #[inline]
 pub fn encoded_length(part: &[u8]) -> usize {
     1 + part.len().max(1).ilog2() as usize / 7 + part.len()
+}
+
+/// How often each byte occurs in the middle of a value. A search looks for a name's two rarest bytes first, and
+/// names have common parts, such as leading zeros, that no table for text would expect.
+struct Sample([u8; 256]);
+
+impl Sample {
+    fn of(bytes: &[u8]) -> Self {
+        let mut counts = [0; 256];
+        let sample = &bytes[bytes.len() / 2..][..SAMPLE.1.min(bytes.len() / SAMPLE.0)];
+        sample.iter().for_each(|&it| counts[usize::from(it)] += 1);
+        Self(counts)
+    }
+}
+
+impl HeuristicFrequencyRank for Sample {
+    fn rank(&self, byte: u8) -> u8 {
+        self.0[usize::from(byte)]
+    }
 }
 
 #[derive(Clone)]
@@ -402,7 +454,7 @@ impl FieldsBuf {
     /// The fields, to read.
     #[inline]
     pub fn fields(&self) -> Fields<'_> {
-        Fields(&self.0)
+        Fields::new(&self.0)
     }
 
     /// The encoded fields.
@@ -522,7 +574,7 @@ mod tests {
                 let (value, expires) = (&vec![length as u8; length][..], (time == 1).then_some(UnixMillis(1)));
                 names.by_ref().take(count).for_each(|name| hash.extend([Field { name: &name, value, expires }]));
             }
-            let hash = Fields(&hash.0[..hash.0.len().saturating_sub(cut_off)]);
+            let hash = Fields::new(&hash.0[..hash.0.len().saturating_sub(cut_off)]);
             prop_assert_eq!(hash.len(), hash.iter().count());
             for (name, value) in hash.iter().skip(cut_off).step_by(7) {
                 prop_assert_eq!(hash.get(name).map(<[u8]>::as_ptr_range), Some(value.as_ptr_range()));

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fields::{Fields, FieldsBuf};
+use crate::fields::{Fields, FieldsBuf, Large};
 
 /// The members of a set, borrowed from where its value lies.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -19,6 +19,13 @@ impl<'a> Members<'a> {
     #[inline]
     pub fn new(value: &'a [u8]) -> Self {
         Self(Fields::new(value))
+    }
+
+    /// See [`Fields::within`].
+    #[doc(hidden)]
+    #[inline]
+    pub fn within(self, large: Option<&'a Large>) -> Self {
+        Self(self.0.within(large))
     }
 
     /// The members, oldest first.

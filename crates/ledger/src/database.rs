@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Format 2 has [`appended`] fields to the blocks and the head of the feed. Format 3 may hold sets and throttles.
+/// Format 2 has [`appended`] fields to the blocks and the head of the feed. Format 3 may hold sets and throttles,
+/// and has the values in [bundles](crate::bundles).
 const FORMAT: u32 = 3;
 pub const DAMAGED: &str = "the ledger's folder is damaged";
 
@@ -90,11 +91,16 @@ pub fn write_head(database: &Connection, head: &impl Serialize) -> Result<()> {
 
 /// A checksum that also covers `key`, and then the encoded content.
 pub fn seal(key: &[u8], content: &impl Serialize) -> Vec<u8> {
-    let mut sealed = vec![0; 8];
-    append(content, &mut sealed);
-    let checksum = xxh3_64_with_seed(&sealed[8..], xxh3_64(key));
-    sealed[..8].copy_from_slice(&checksum.to_le_bytes());
-    sealed
+    let mut bytes = vec![0; 8];
+    append(content, &mut bytes);
+    sealed(key, bytes)
+}
+
+/// The same for content that is encoded already, after room for the checksum.
+pub fn sealed(key: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
+    let checksum = xxh3_64_with_seed(&bytes[8..], xxh3_64(key));
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+    bytes
 }
 
 /// Reads a last field, before which format 1 ends.
@@ -108,8 +114,12 @@ pub fn checksum_of(sealed: &[u8]) -> u64 {
     sealed.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
 
-pub fn unseal<T: DeserializeOwned>(key: &[u8], sealed: &[u8]) -> Result<T> {
+/// The encoded content, if it has its checksum.
+pub fn checked<'a>(key: &[u8], sealed: &'a [u8]) -> Result<&'a [u8]> {
     let is_good = |content: &&[u8]| xxh3_64_with_seed(content, xxh3_64(key)) == checksum_of(sealed);
-    let content = sealed.get(8..).filter(is_good).context("a checksum fails").context(DAMAGED)?;
-    postcard::from_bytes(content).context(DAMAGED)
+    sealed.get(8..).filter(is_good).context("a checksum fails").context(DAMAGED)
+}
+
+pub fn unseal<T: DeserializeOwned>(key: &[u8], sealed: &[u8]) -> Result<T> {
+    postcard::from_bytes(checked(key, sealed)?).context(DAMAGED)
 }

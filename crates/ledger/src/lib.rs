@@ -4,9 +4,11 @@
 //! *folds* the blocks into `values.db`, and scans the cluster after a gap. [`Tail`] and [`Saved`] read the
 //! folder, whether or not the ledger runs.
 
+mod bundles;
 mod database;
 mod feed;
 mod ids;
+mod latest;
 mod lines;
 mod onlooker;
 mod run;

@@ -58,7 +58,7 @@ impl Saved {
         // A missing folder is named by its feed.
         feed.head()?;
         let values = Values::snapshot(folder, &feed)?;
-        let (unfolded, end) = values.unfolded(&feed, usize::MAX)?;
+        let (unfolded, end) = values.unfolded(&feed)?;
         values.each(|_, _| Ok(()))?;
         let mut head = feed.head()?;
         if end > head.blocks.end {

@@ -11,13 +11,11 @@ use hotshard_client::{Entry, Page, Pending, REQUEST_LIMIT, Store};
 use hotshard_format::time::plus_drift;
 
 use crate::Selection;
-use crate::sorter::{Found, Sorted, Sorter, take_room};
+use crate::sorter::{Found, Parts, Sorter};
 use crate::values::{Present, Row, Stamp, Value, Values};
 
 const PAGES_AT_ONCE: usize = 16;
 const PAGE_KEYS: u32 = 1000;
-/// So much of what was found is stored in one step, and the feed is folded between those.
-const STEP_BYTES: usize = 16 << 20;
 const AFTER_REFUSAL: Duration = Duration::from_millis(20);
 
 /// What calls for a scan.
@@ -68,8 +66,8 @@ pub struct Scan {
     begins: Instant,
     pages: Pages,
     sorter: Sorter,
-    /// What is left to store, once all pages are read.
-    sorted: Option<Sorted>,
+    /// What is left to store, once all pages are read and the sorter is emptied.
+    parts: Option<Parts>,
 }
 
 impl Scan {
@@ -78,7 +76,7 @@ impl Scan {
         tracing::info!("scanning the cluster for the present values");
         let begins = Instant::now() + plus_drift(REQUEST_LIMIT);
         let (pages, sorter) = (Pages::new(shards), Sorter::new(folder)?);
-        Ok(Self { need, begins, pages, sorter, sorted: None })
+        Ok(Self { need, begins, pages, sorter, parts: None })
     }
 
     /// Reads a page or stores some of the keys, and says whether all are stored.
@@ -100,10 +98,9 @@ impl Scan {
             }
             return Ok(false);
         }
-        let found = take_room(self.sorted.get_or_insert_with(|| self.sorter.take()), STEP_BYTES)?;
-        if found.is_empty() {
-            return Ok(true);
-        }
+        let parts = self.parts.take().map_or_else(|| Parts::of(self.sorter.take()?), Ok)?;
+        let Some((found, rest)) = parts.next()? else { return Ok(true) };
+        self.parts = Some(rest);
         values.merge(found, self.need.since, (self.need.from, store.wall())).map(|()| false)
     }
 }

@@ -8,24 +8,25 @@ use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use hotshard_client::{Kind, UnixMillis};
 use hotshard_control::{Era, Status};
+use hotshard_format::encoding::append;
 use hotshard_format::feed::{Group, Held};
 use hotshard_format::ids::MapVersion;
-use rusqlite::{Connection, Statement};
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use crate::Selection;
-use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
+use crate::bundles::{self, TABLE};
+use crate::database::{self, DAMAGED, read_head, write_head};
 use crate::feed::{self, Blocks, Retention};
+use crate::latest::Latest;
 use crate::sorter::Found;
 
 const FILE: &str = "values.db";
 const LOG: &str = "values.db-wal";
 /// The index of the log, which also has the readers' locks.
 const INDEX: &str = "values.db-shm";
-const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
-const SEEK: &str = "SELECT key, body FROM rows WHERE key >= ? ORDER BY key LIMIT 1";
-/// About the most memory that one fold takes.
-const FOLD_BYTES: usize = 256 << 20;
+/// The most changes that are folded in one step. That takes up to twice as much memory.
+const FOLD_BYTES: usize = 128 << 20;
 /// No more is added to the log once a reader holds this much of it.
 const MOST_HELD: u64 = 32 << 20;
 
@@ -69,15 +70,6 @@ pub struct Value {
     pub expires: Option<UnixMillis>,
 }
 
-impl Value {
-    /// It reuses the memory of the `old` one, since a busy key changes many times in one fold.
-    pub(crate) fn over(old: Option<Self>, Held { kind, value, expires }: Held<'_>) -> Self {
-        let mut bytes = old.map(|old| old.bytes).unwrap_or_default();
-        value.clone_into(&mut bytes);
-        Self { kind, bytes, expires }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
     pub stamp: Stamp,
@@ -92,11 +84,6 @@ impl Row {
     pub fn is_unfound(&self, scan: Stamp) -> bool {
         !self.stamp.has_reached(scan) && self.stamp != Stamp::GIVEN_UP
     }
-
-    /// About what it takes in a hash table.
-    fn room(&self) -> usize {
-        2 * size_of::<Self>() + self.value.as_ref().map_or(0, |it| it.bytes.capacity())
-    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -107,7 +94,7 @@ pub struct Head {
     /// When the last scan that came to its end began.
     pub scanned: Stamp,
     pub scans: u64,
-    /// The sum of the rows' checksums, by which a missing or an old row is noticed.
+    /// The sum of the bundles' checksums, by which a missing or an old row is noticed.
     sum: u64,
 }
 
@@ -119,34 +106,21 @@ pub struct Values {
     index: Option<u64>,
 }
 
-/// A range of keys that have no rows, which spares new keys a search each while they come in order.
-#[derive(Default)]
-struct Vacancy {
-    after: Option<Vec<u8>>,
-    /// `None` if no row follows.
-    before: Option<Vec<u8>>,
-}
-
-impl Vacancy {
-    /// The body of the key's row, which the caller may then change.
-    fn find(&mut self, key: &[u8], seek: &mut Statement<'_>) -> Result<Option<Vec<u8>>> {
-        if let Some(after) = self.after.as_mut().filter(|after| ***after < *key)
-            && self.before.as_deref().is_none_or(|before| key < before)
-        {
-            key.clone_into(after);
-            return Ok(None);
+/// Shows the keys that a block decides, in its order, each with what is encoded as its [`Row`] is.
+fn changes_in(
+    feed: &impl Blocks,
+    number: u64,
+    mut visit: impl FnMut(&[u8], (Stamp, UnixMillis, Option<Held<'_>>)),
+) -> Result<()> {
+    let lacking = || format!("{FILE} needs block {number}, which is not kept any more");
+    let (block, _) = feed.block(number)?.with_context(lacking)?;
+    for page in &block.pages {
+        let stamp = Stamp { cluster: block.cluster, version: page.version };
+        for (group, _) in Group::all_in(&page.groups).filter(|(it, _)| it.is_decisive()) {
+            visit(group.key, (stamp, page.time, group.left));
         }
-        let mut rows = seek.query([key])?;
-        let row = rows.next()?;
-        if let Some(row) = row
-            && row.get_ref(0)?.as_blob()? == key
-        {
-            self.after = None;
-            return Ok(Some(row.get(1)?));
-        }
-        (self.after, self.before) = (Some(key.into()), row.map(|row| row.get(0)).transpose()?);
-        Ok(None)
     }
+    Ok(())
 }
 
 fn index_of(folder: &Path) -> Option<u64> {
@@ -213,49 +187,36 @@ impl Values {
         Self::create(&self.folder, feed)
     }
 
-    /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
-    pub fn unfolded(
-        &self,
-        feed: &impl Blocks,
-        most: usize,
-    ) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
-        let (mut rows, mut bytes, mut next) =
-            (HashMap::<Vec<u8>, Row>::default(), 0, self.head.folded);
-        let blocks = feed.head()?.blocks;
-        while next < blocks.end && bytes < most {
-            let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
-            let (block, _) = feed.block(next)?.with_context(lacking)?;
-            for page in &block.pages {
-                let stamp = Stamp { cluster: block.cluster, version: page.version };
-                for (group, _) in Group::all_in(&page.groups).filter(|(it, _)| it.is_decisive()) {
-                    match rows.get_mut(group.key) {
-                        Some(row) => {
-                            bytes -= row.room();
-                            (row.stamp, row.time) = (stamp, page.time);
-                            row.value = group.left.map(|held| Value::over(row.value.take(), held));
-                            bytes += row.room();
-                        }
-                        None => {
-                            let value = group.left.map(|held| Value::over(None, held));
-                            let row = Row { stamp, time: page.time, value };
-                            bytes += group.key.len() + row.room();
-                            rows.insert(group.key.into(), row);
-                        }
-                    }
-                }
-            }
-            next += 1;
+    /// The rows that the unfolded blocks give, and the block after those.
+    pub fn unfolded(&self, feed: &impl Blocks) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
+        let (mut rows, end) = (HashMap::default(), feed.head()?.blocks.end);
+        for number in self.head.folded..end {
+            changes_in(feed, number, |key, (stamp, time, left)| {
+                let value = left.map(|Held { kind, value, expires }| Value {
+                    kind,
+                    bytes: value.into(),
+                    expires,
+                });
+                rows.insert(key.into(), Row { stamp, time, value });
+            })?;
         }
-        Ok((rows, next))
+        Ok((rows, end.max(self.head.folded)))
     }
 
     /// Folds in all blocks that there are now.
     pub fn fold(&mut self, feed: &impl Blocks) -> Result<()> {
-        let blocks = feed.head()?.blocks;
-        while self.head.folded < blocks.end {
-            let rows;
-            (rows, self.head.folded) = self.unfolded(feed, FOLD_BYTES)?;
-            self.edit(rows, |_, row| Some(row))?;
+        let end = feed.head()?.blocks.end;
+        while self.head.folded < end {
+            let (mut latest, mut next) = (Latest::default(), self.head.folded);
+            while next < end && latest.bytes() < FOLD_BYTES {
+                changes_in(feed, next, |key, row| latest.add(key, &row))?;
+                next += 1;
+            }
+            self.head.folded = next;
+            self.edit_encoded(latest.sorted(), |_, row, new| {
+                new.extend_from_slice(row);
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -301,20 +262,22 @@ impl Values {
     ) -> Result<()> {
         let mut keys = Vec::from_iter(keys);
         keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        self.edit_encoded(keys.into_iter(), |old, given, new| {
+            let old = old.map(postcard::from_bytes).transpose().context(DAMAGED)?;
+            change(old, given).inspect(|row| append(row, new));
+            Ok(())
+        })
+    }
+
+    /// The same for keys that are in order, and rows that stay encoded.
+    fn edit_encoded<T>(
+        &mut self,
+        keys: impl Iterator<Item = (impl AsRef<[u8]>, T)>,
+        change: impl FnMut(Option<&[u8]>, T, &mut Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
         let edit = || -> Result<()> {
             let step = self.database.unchecked_transaction()?;
-            let mut seek = self.database.prepare_cached(SEEK)?;
-            let mut vacant = Vacancy::default();
-            let mut replace = self.database.prepare_cached("REPLACE INTO rows VALUES (?, ?)")?;
-            let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
-            for (key, given) in keys {
-                let old = vacant.find(&key, &mut seek)?;
-                let row: Option<Row> = old.as_ref().map(|old| unseal(&key, old)).transpose()?;
-                let new = change(row, given).map(|it| seal(&key, &it));
-                let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
-                self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
-                new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;
-            }
+            bundles::edit(&step, &mut self.head.sum, keys, change)?;
             write_head(&step, &self.head)?;
             Ok(step.commit()?)
         };
@@ -332,14 +295,9 @@ impl Values {
     }
 
     fn read_rows(&self, mut visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
-        let mut select = self.database.prepare("SELECT key, body FROM rows").context(DAMAGED)?;
-        let (mut rows, mut sum) = (select.query([])?, 0u64);
-        while let Some(row) = rows.next().context(DAMAGED)? {
-            let blob = |column| row.get_ref(column)?.as_blob().context(DAMAGED);
-            let (key, sealed) = (blob(0)?, blob(1)?);
-            sum = sum.wrapping_add(checksum_of(sealed));
-            visit(key, unseal(key, sealed)?)?;
-        }
+        let sum = bundles::each(&self.database, |(key, row)| {
+            visit(key, postcard::from_bytes(row).context(DAMAGED)?)
+        })?;
         ensure!(sum == self.head.sum, "{DAMAGED}: {FILE} lacks some rows");
         Ok(())
     }

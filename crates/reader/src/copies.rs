@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
+use hotshard_format::fields::Large;
 use hotshard_format::ids::Incarnation;
 use hotshard_format::record::{Content, Kind, Record};
 use hotshard_format::slot::Slot;
@@ -51,7 +52,9 @@ pub(crate) struct Copy {
     kind: Option<Kind>,
     is_idle: bool,
     /// A large value is here and not in `bytes`, so that answers can share it.
-    large: Option<Arc<Vec<u8>>>,
+    large: Option<Arc<Large>>,
+    /// What the index of that is counted as. A caller may have built it since.
+    index_bytes: u32,
     /// If the record is a patch, its base, so that the next change costs only its own patch.
     base: Option<Base>,
     pub grant: Option<Grant>,
@@ -193,7 +196,7 @@ impl Copies {
         of: Key,
         at: Address,
         record: Record<'_>,
-        (large, base): (Option<&Arc<Vec<u8>>>, Option<&Base>),
+        (large, base): (Option<&Arc<Large>>, Option<&Base>),
     ) {
         let (taken, budget, key) = (self.taken, self.budget, record.key);
         let (Some(way), Some(copy)) = (of.way(), self.of(of)) else { return };
@@ -205,7 +208,7 @@ impl Copies {
             return self.evict();
         }
         let value = if large.is_some() { &[] } else { value };
-        (copy.large, copy.base) = (large.cloned(), base.cloned());
+        (copy.large, copy.index_bytes, copy.base) = (large.cloned(), 0, base.cloned());
         if copy.bytes.len() == key.len() + value.len() {
             copy.bytes[..key.len()].copy_from_slice(key);
             copy.bytes[key.len()..].copy_from_slice(value);
@@ -215,6 +218,15 @@ impl Copies {
         (copy.at, copy.key_length) = (at, key.len() as u16);
         (copy.kind, copy.expires) = (Some(kind), expires.unwrap_or_default());
         self.taken = taken;
+    }
+
+    /// Counts an index that the key's large value has got. The evictor makes up for it.
+    #[inline(never)]
+    pub(crate) fn recount(&mut self, key: Key) {
+        let Some(copy) = self.of(key) else { return };
+        let bytes = copy.large.as_ref().map_or(0, |it| it.size() - it.len()) as u32;
+        let counted = std::mem::replace(&mut copy.index_bytes, bytes);
+        self.taken += u64::from(bytes - counted);
     }
 
     fn take(&mut self, bytes: u64) -> bool {
@@ -290,6 +302,7 @@ impl Copy {
             kind,
             is_idle,
             large: None,
+            index_bytes: 0,
             base: None,
             grant,
             restless,
@@ -344,13 +357,15 @@ impl Copy {
         Some(Record::new(key, Content { kind, value, expires }))
     }
 
-    pub fn large_value(&self) -> Option<&Arc<Vec<u8>>> {
+    pub fn large_value(&self) -> Option<&Arc<Large>> {
         self.large.as_ref()
     }
 
     /// The whole record at this address, if it has that.
     pub fn base(&self, at: Address) -> Option<Base> {
-        let own = |it: Record<'_>| self.large.clone().unwrap_or_else(|| Arc::new(it.value.into()));
+        let own = |it: Record<'_>| {
+            self.large.clone().unwrap_or_else(|| Arc::new(it.value.to_vec().into()))
+        };
         self.base.clone().filter(|it| it.0 == at).or_else(|| Some((at, own(self.record(at)?))))
     }
 
@@ -367,18 +382,40 @@ impl Copy {
 
     fn size(&self) -> u64 {
         let shared = self.large.iter().chain(self.base.as_ref().map(|it| &it.1));
-        (size_of::<Self>() + self.bytes.len() + shared.map(|it| it.len()).sum::<usize>()) as u64
+        let own = size_of::<Self>() + self.bytes.len() + self.index_bytes as usize;
+        (own + shared.map(|it| it.len()).sum::<usize>()) as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::fields::{Fields, FieldsBuf};
     use hotshard_format::ids::{MapVersion, SegmentId};
     use proptest::prelude::*;
 
     use super::*;
 
     const BUDGET: u64 = 3000;
+
+    #[test]
+    fn an_index_counts_against_the_budget_until_its_copy_goes() {
+        let (mut copies, of) = (Copies::new(0), Fingerprint::of(b"set", 0, 4));
+        copies.age(Moment(0), 1 << 20);
+        let key = Key::new(of, 0, 0).with_way(copies.seek(of).or_else(|| copies.seek(of)));
+        let names = FieldsBuf::names((0..1000).map(u32::to_le_bytes));
+        let large = Arc::new(Large::from(names.into_bytes()));
+        let at = Address { segment: SegmentId(0), born: MapVersion(0), offset: 0 };
+        copies.keep(key, at, Record { value: &large, ..Record::default() }, (Some(&large), None));
+        let before = copies.bytes();
+        for _ in 0..100 {
+            assert_eq!(Fields::new(&large).within(Some(&large)).len(), 1000);
+            copies.recount(key);
+        }
+        assert_eq!(copies.bytes() - before, (large.size() - large.len()) as u64);
+        assert!(copies.bytes() > before);
+        copies.clear();
+        assert!(!copies.has_copies());
+    }
 
     proptest! {
         /// More keys than places. A copy may be gone at any time, but never has another address's record.
@@ -392,7 +429,7 @@ mod tests {
                 match action {
                     0 => copies.evict(),
                     1 => _ = copies.seek(of),
-                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }, ((action == 3).then(|| Arc::new(value.clone())).as_ref(), None)),
+                    _ => copies.keep(Key::new(of, 0, 0).with_way(copies.find(of)), at(step), Record { key: &[key], value: &value, ..Record::default() }, ((action == 3).then(|| Arc::new(value.clone().into())).as_ref(), None)),
                 }
                 for earlier in 0..=step {
                     if let Some(record) = copies.get(of).and_then(|copy| copy.record(at(earlier))) {

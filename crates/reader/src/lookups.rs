@@ -8,7 +8,7 @@ mod spare;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use hotshard_format::fields::Fields;
+use hotshard_format::fields::{Fields, Large};
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::members::Members;
 use hotshard_format::record::{Content, Kind};
@@ -98,7 +98,7 @@ struct Rare {
     /// By key, if its caller wants them.
     versions: Vec<Version>,
     /// Shared with copies, with other batches, and with the clone that a caller keeps of a batch in flight.
-    large: Vec<Arc<Vec<u8>>>,
+    large: Vec<Arc<Large>>,
     large_bytes: usize,
     /// The keys whose values are not wanted, in order.
     for_length: Vec<u16>,
@@ -369,13 +369,23 @@ impl Lookups {
     /// The answer for the key at `index`, taken as a hash. An absent key has no fields.
     #[inline]
     pub fn fields(&self, index: usize) -> Result<Fields<'_>, Error> {
-        self.content(index)?.map_or(Ok(Fields::default()), |content| content.fields())
+        let fields = self.content(index)?.map_or(Ok(Fields::default()), |it| it.fields())?;
+        Ok(fields.within(self.large(index)))
     }
 
     /// The answer for the key at `index`, taken as a set. An absent key has no members.
     #[inline]
     pub fn members(&self, index: usize) -> Result<Members<'_>, Error> {
-        self.content(index)?.map_or(Ok(Members::default()), |content| content.members())
+        let members = self.content(index)?.map_or(Ok(Members::default()), |it| it.members())?;
+        Ok(members.within(self.large(index)))
+    }
+
+    /// The value at `index`, if it is one that copies share.
+    #[doc(hidden)]
+    #[inline]
+    pub fn large(&self, index: usize) -> Option<&Large> {
+        let State::Value(Stored { at, length, .. }) = self.items[index].state else { return None };
+        (length as usize >= LARGE).then(|| &*self.rare().large[at as usize])
     }
 
     /// What the key at `index` holds, of any kind, or `None` if it is absent.
@@ -411,7 +421,9 @@ impl Lookups {
         debug_assert_eq!(self.len(), 1);
         let only = match self.answer(0) {
             Answer::Value { value, .. } if value.len() < LARGE => Ok(Some(value.to_vec())),
-            Answer::Value { .. } => Ok(self.rare_mut().large.pop().map(Arc::unwrap_or_clone)),
+            Answer::Value { .. } => {
+                Ok(self.rare_mut().large.pop().map(|it| Arc::unwrap_or_clone(it).into()))
+            }
             Answer::Absent => Ok(None),
             Answer::Unavailable(error) => Err(error),
         };
@@ -446,7 +458,7 @@ impl Lookups {
         &mut self,
         index: usize,
         found: Result<Option<Content<'_>>, Error>,
-        shared: Option<&Arc<Vec<u8>>>,
+        shared: Option<&Arc<Large>>,
     ) {
         debug_assert!(self.is_open(index));
         self.open -= 1;
@@ -462,7 +474,8 @@ impl Lookups {
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
                     let rare = self.rare_mut();
-                    rare.large.push(shared.cloned().unwrap_or_else(|| Arc::new(value.to_vec())));
+                    rare.large
+                        .push(shared.cloned().unwrap_or_else(|| Arc::new(value.to_vec().into())));
                     rare.large_bytes += value.len();
                     rare.large.len() - 1
                 } else {

@@ -85,7 +85,7 @@ impl<H: Host> Steps<'_, H> {
         }
         let keys = self.means.fetches.remove(&at).expect("a shared read has its keys");
         let large = record.map(|it| it.value).filter(|it| it.len() >= LARGE && !keys.is_empty());
-        let large = large.map(|value| Arc::new(value.to_vec()));
+        let large = large.map(|value| Arc::new(value.to_vec().into()));
         for key in keys {
             step!(self, key, |it| record.map(|record| it.answer(at, record, large.as_ref())));
         }
@@ -99,7 +99,7 @@ impl<H: Host> Steps<'_, H> {
         let record = patch.as_ref().and_then(|it| Record::decode(it, at, self.host.checksums()));
         let all = record.zip(base).and_then(|(record, base)| {
             let patch = record.as_patch().filter(|it| it.base().0 == base.0)?;
-            Some((record, Arc::new(patch.applied_to(&base.1)?), base))
+            Some((record, Arc::new(patch.applied_to(&base.1)?.into()), base))
         });
         for key in keys {
             step!(self, key, |it| all.as_ref().map(|(patch, value, base)| it.joined(

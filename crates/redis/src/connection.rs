@@ -535,8 +535,8 @@ impl Connection {
         while self.replies.output.len() < enough && !slice.is_spent && self.can_collect(budget) {
             self.schedule.pop(spares, |taken| {
                 slice.spend(taken.bytes(), || match taken {
-                    Taken::Found(found, length) => {
-                        self.replies.take_found(found, length, || backend.wall())
+                    Taken::Found(found, value) => {
+                        self.replies.take_found(found, value, || backend.wall())
                     }
                     Taken::Done(done) => self.replies.take(done, || backend.wall()),
                 });

@@ -108,7 +108,7 @@ pub enum Error {
     #[error("no more ids can be remembered just now; nothing was changed, so try again")]
     TooManyIds,
     #[error(
-        "an atomic list has at most 10,000 steps, which carry at most 1.25 MiB and return at most as much"
+        "an atomic list has at most 10,000 steps, which carry at most 1.25 MiB, return at most as much, and spend from at most 10,000 fields in all"
     )]
     ListTooLong,
     #[error("an atomic list cannot hold another")]

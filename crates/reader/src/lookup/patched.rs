@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use hotshard_format::checksum::Address;
+use hotshard_format::fields::Large;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use rustc_hash::FxHashMap;
@@ -13,7 +14,7 @@ use crate::Host;
 use crate::batch::Key;
 
 /// A base's value.
-pub(crate) type Base = (Address, Arc<Vec<u8>>);
+pub(crate) type Base = (Address, Arc<Large>);
 
 /// The keys that wait for one patch and its base, and what has come of those.
 pub(crate) struct Join {
@@ -38,8 +39,9 @@ impl Joins {
         read: Option<(&[u8], Record<'_>)>,
     ) -> Vec<(Address, Join)> {
         let mut patches = self.by_base.remove(&at).unwrap_or_default();
-        let base =
-            read.filter(|_| !patches.is_empty()).map(|it| (at, Arc::new(it.1.value.to_vec())));
+        let base = read
+            .filter(|_| !patches.is_empty())
+            .map(|it| (at, Arc::new(it.1.value.to_vec().into())));
         patches.extend(self.by_patch.contains_key(&at).then_some(at));
         Vec::from_iter(patches.into_iter().filter_map(|patch| {
             let join = self.by_patch.get_mut(&patch)?;
@@ -85,7 +87,7 @@ impl<H: Host> Lookup<'_, H> {
         self,
         (at, patch): (Address, Record<'_>),
         base: &Base,
-        value: &Arc<Vec<u8>>,
+        value: &Arc<Large>,
     ) -> Option<()> {
         let record = patch.joined(value);
         self.batch.answer(self.host, self.key.part(), record, Some(value))?;

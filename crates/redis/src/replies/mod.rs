@@ -10,7 +10,7 @@ mod shape;
 
 use std::collections::VecDeque;
 
-use hotshard_client::{Content, Done, Error, Kind, Outcome, UnixMillis};
+use hotshard_client::{Content, Done, Error, Kind, Large, Outcome, UnixMillis};
 
 use self::hashes::MAX_FIELDS_REPLY;
 pub use self::hashes::{HashView, Names};
@@ -85,9 +85,14 @@ impl Replies {
         self.write_ready();
     }
 
-    /// Takes the answer of the next lookup, with its value's length.
+    /// Takes the answer of the next lookup, with its value's length and a large value's index.
     #[inline]
-    pub fn take_found(&mut self, found: Found<'_>, length: usize, wall: impl Fn() -> UnixMillis) {
+    pub fn take_found(
+        &mut self,
+        found: Found<'_>,
+        extent: (usize, Option<&Large>),
+        wall: impl Fn() -> UnixMillis,
+    ) {
         // Most results are strings in the middle of a list.
         let (reply, progress) = (&self.waiting[0], &mut self.progress);
         if let Ok(Some(Content { kind: Kind::String, value, .. })) = found
@@ -100,7 +105,7 @@ impl Replies {
             return Encoder { bytes: self.output.end(), protocol: reply.protocol }.bulk(value);
         }
         self.add(|shape, out| match shape {
-            Shape::Read(view) => view.part(found, length, wall, out),
+            Shape::Read(view) => view.part(found, extent, wall, out),
             _ => unreachable!("only reads look keys up"),
         });
     }
@@ -170,7 +175,8 @@ impl Replies {
         self.add(|shape, out| match (shape, result) {
             (Shape::Read(view), _) if !view.is_number() => {
                 let found = found_by(result);
-                view.part(found, found.ok().flatten().map_or(0, |it| it.value.len()), wall, out)
+                let length = found.ok().flatten().map_or(0, |it| it.value.len());
+                view.part(found, (length, None), wall, out)
             }
             _ => shape.outcome_part(result.as_ref().map_err(|error| *error)?, out),
         });

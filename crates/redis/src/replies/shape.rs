@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_client::{
-    Content, Decision, Error, Fields, Glob, Kind, MAX_KEY, Members, Outcome, Outline, Page, Rate,
-    Retimed, UnixMillis, Write,
+    Content, Decision, Error, Fields, Glob, Kind, Large, MAX_KEY, Members, Outcome, Outline, Page,
+    Rate, Retimed, UnixMillis, Write,
 };
 
 use super::{Failure, HashView, Names, Reply, SetView, error_code};
@@ -191,7 +191,7 @@ impl View {
     pub(super) fn part(
         &self,
         found: Found<'_>,
-        length: usize,
+        (length, large): (usize, Option<&Large>),
         wall: impl Fn() -> UnixMillis,
         out: &mut Encoder<'_>,
     ) -> Result<bool, Failure> {
@@ -230,9 +230,10 @@ impl View {
                 None => out.null(),
             },
             Self::Expiry(time) => show_expiry(content.map(|it| it.expires), *time, wall, out),
-            Self::Hash(view) => view.part(fields()?, wall, out)?,
+            Self::Hash(view) => view.part(fields()?.within(large), wall, out)?,
             Self::Set(view) => {
-                view.part(content.map_or(Ok(Members::default()), |it| it.members())?, out)
+                let members = content.map_or(Ok(Members::default()), |it| it.members())?;
+                view.part(members.within(large), out)
             }
         }
         Ok(content.is_some())

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use hotshard_client::{Done, Error, Flow, Job, Lookups, Moment, Page, REQUEST_LIMIT, Write};
+use hotshard_client::{Done, Error, Flow, Job, Large, Lookups, Moment, Page, REQUEST_LIMIT, Write};
 
 use self::behind::Behind;
 pub use self::merge::put;
@@ -137,8 +137,8 @@ enum Work {
 
 /// The next result, in the order of the commands.
 pub enum Taken<'a> {
-    /// With its value's length, since the bytes may have been spared.
-    Found(Found<'a>, usize),
+    /// With its value's length, since the bytes may have been spared, and a large value's index.
+    Found(Found<'a>, (usize, Option<&'a Large>)),
     Done(&'a Done),
 }
 
@@ -334,9 +334,8 @@ impl Schedule {
     pub fn pop(&mut self, spares: &mut Spares, mut take: impl FnMut(Taken<'_>) -> bool) {
         match &self.steps[0].done {
             Some(done) => _ = take(Taken::Done(done)),
-            None if self
-                .reads
-                .deliver(spares, |found, length| take(Taken::Found(found, length))) => {}
+            None if self.reads.deliver(spares, |found, value| take(Taken::Found(found, value))) => {
+            }
             None => return,
         }
         let step = self.steps.pop_front().expect("it was there a moment ago");

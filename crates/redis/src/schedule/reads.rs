@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use hotshard_client::{Content, Error, Lookups, Moment, Version};
+use hotshard_client::{Content, Error, Large, Lookups, Moment, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest::{Latest, Number};
@@ -378,13 +378,16 @@ impl Reads {
     pub fn deliver(
         &mut self,
         spares: &mut Spares,
-        mut take: impl FnMut(Found<'_>, usize) -> bool,
+        mut take: impl FnMut(Found<'_>, (usize, Option<&Large>)) -> bool,
     ) -> bool {
         let (end, mut goes_on) = (self.batches[0].end, true);
         while goes_on && self.first < end.min(self.settled) {
             goes_on = match self.answer(0, self.first) {
-                Ok((lookups, index)) => take(lookups.content(index), lookups.value_length(index)),
-                Err(error) => take(Err(error), 0),
+                Ok((lookups, index)) => take(
+                    lookups.content(index),
+                    (lookups.value_length(index), lookups.large(index)),
+                ),
+                Err(error) => take(Err(error), (0, None)),
             };
             self.reads.pop_front();
             self.first += 1;

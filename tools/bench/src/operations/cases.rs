@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hotshard_client::{
-    Answer, Condition, Expiry, ExpiryGuard, FieldsBuf, REQUEST_LIMIT, Rate, Store, Write, WriteId,
+    Answer, Condition, Error, Expiry, ExpiryGuard, FieldsBuf, Lookups, REQUEST_LIMIT, Rate, Store,
+    Write, WriteId,
 };
 use redis::{Connection, Pipeline, cmd};
 
@@ -33,6 +34,8 @@ pub enum Holds {
 pub enum Library {
     Get,
     GetMany,
+    /// One batch, in whose every answer this finds what it looks for.
+    Find(fn(&Lookups, usize) -> Result<bool, Error>),
     /// One write for each key, made from the value.
     Write(fn(&[u8]) -> Write),
     Scan,
@@ -119,6 +122,10 @@ fn add_member(_: &[u8]) -> Write {
     Write::AddMembers([rand::random::<[u8; 16]>()].into_iter().collect())
 }
 
+fn has_member(lookups: &Lookups, index: usize) -> Result<bool, Error> {
+    Ok(lookups.members(index)?.contains("000000000000last"))
+}
+
 fn throttle(_: &[u8]) -> Write {
     let rate = Rate::new(1_000_000, 1000, Duration::from_secs(1)).expect("it is a rate");
     Write::Throttle { rate, quantity: 1 }
@@ -196,7 +203,12 @@ pub fn all() -> Vec<Case> {
         write("HEXPIRE", Hashes, expire_field, &["HEXPIRE", "K", "3600", "FIELDS", "1", "last"]),
         port("HGETEX", &["HGETEX", "K", "EX", "3600", "FIELDS", "1", "last"]),
         port("HTTL", &["HTTL", "K", "FIELDS", "1", "last"]),
-        read("SISMEMBER", Sets, Library::None, Each(&["SISMEMBER", "K", "000000000000last"])),
+        read(
+            "SISMEMBER",
+            Sets,
+            Library::Find(has_member),
+            Each(&["SISMEMBER", "K", "000000000000last"]),
+        ),
         read(
             "SMISMEMBER",
             Sets,
@@ -238,6 +250,12 @@ impl Library {
                         Answer::Unavailable(error) => return Err(error.into()),
                         _ => anyhow::bail!("a wrong value"),
                     }
+                }
+            }
+            Self::Find(finds) => {
+                let lookups = store.get_many(keys, REQUEST_LIMIT).wait()?;
+                for index in 0..keys.len() {
+                    ensure!(finds(&lookups, index)?, "a wrong value");
                 }
             }
             Self::Write(write) => {
