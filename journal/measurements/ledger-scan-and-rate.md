@@ -36,4 +36,4 @@ Each is a thread of its own. With its start, and a fifth of the time spent waiti
 **Folding is the limit when few changes share a key**, as with frequency caps: 310,000 to 400,000 changes a second. Beyond that the feed stays durable, but outgrows its retention. `--part` shares the work out.
 
 Commit 15ed059b kept a fold's keys inline, sized each buffer beforehand, and spared each page a copy. In alternate runs with 2M keys, folding took 5.6 and 5.8 s against 5.3 and 5.7 s, and storing 1.0 s either way. **No gain showed**, so it was undone.
-What is left is a search and a replacement in SQLite for each key, which the same change of format would remove.
+What is left is a search and a replacement in SQLite for each key, which [bundles](../design/recovery/bundled-rows.md) have since removed.

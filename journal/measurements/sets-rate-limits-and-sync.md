@@ -37,7 +37,7 @@ These are the medians of `hotshard bench operations` through the Redis port, in 
 
 Through the library `SADD` took 541, 2,689, 814 and 6,474 µs.
 
-The worst gap is `SISMEMBER` on large sets. It takes 123 µs a key where `SCARD`, which fetches the same record, takes 17. So most of it is the search through the members, and it is not mended.
+The worst gap is `SISMEMBER` on large sets. It takes 123 µs a key where `SCARD`, which fetches the same record, takes 17. So most of it is the search through the members, which [now has an index](../design/writes/an-index-for-large-sets.md).
 
 ## The slow log
 

@@ -25,4 +25,4 @@ The steward returns only the times, or the fields that match. The matcher moved 
 The links between nodes have two more kinds of step.
 
 A transaction that charges over 10,000 fields with ids is still refused, and the case `small_transactions_are_refused` shows it. Each field takes an id's entry, and a list's entries commit in one record, which must fit a segment beside the value.
-The limits on commands and bytes allow for over 10 MiB of entries, so a higher bound would not do. It needs a commit of several records, which was not tried.
+The limits on commands and bytes allow for over 10 MiB of entries, so a higher bound would not do. It needs a commit of several records, which was not tried. The error now names this limit.

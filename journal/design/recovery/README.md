@@ -16,3 +16,4 @@ These decisions are about noticing a failure, taking over from it, and going on 
 | [restore-refuses](restore-refuses.md) | 2027-01-10 | Why `restore --replace` no longer takes another restore back. |
 | [room-for-an-absent-ledger](room-for-an-absent-ledger.md) | 2027-01-10 | How much of the pool an absent ledger's changes may hold, with no write waiting for them. |
 | [signs-of-life](signs-of-life.md) | 2027-01-10 | How a link that is full or lossy is told from one that is cut, and why leases have their own thread. |
+| [bundled-rows](bundled-rows.md) | 2027-01-10 | How a ledger folds over a million keys a second, and why its scan is still slower than a dump. |

@@ -22,3 +22,4 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [patches](patches.md) | 2027-01-10 | How a change to a long hash is logged without the rest of it. |
 | [put-among-workloads](put-among-workloads.md) | 2027-01-10 | Four workloads beside Valkey, and how little of a put is left to take in the write path. |
 | [sets-and-rate-limits](sets-and-rate-limits.md) | 2027-01-10 | Why a set is encoded as a hash, and how a token bucket is one write. |
+| [an-index-for-large-sets](an-index-for-large-sets.md) | 2027-01-10 | Why a test of membership was a hundred times slower than Valkey's, and the index that copies now earn. |
