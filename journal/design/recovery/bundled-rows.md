@@ -28,7 +28,7 @@ A stopped ledger caught up with 1.8M increments with ids, twice. These are secon
 |---|---|---|---|
 | 2M, in an empty folder | 3.29 (release) | 1.41 (dev) | 0.80 (release) |
 | 2M, again | 5.71 | 1.55 | 1.30 |
-| 20,000 | 0.63, 0.79 (dev) | HOTFIGURES (dev) | |
+| 20,000 | 0.63, 0.79 (dev) | 0.85, 0.72 (dev) | |
 
 So one thread folds 1.4M changes a second or more on the EPYC, and the file is a fifth smaller. **That holds while a step's keys are a good share of all keys.** A step has about 2M changes, and rewrites every page that it touches. We did not run a folder of tens of millions of keys.
 
