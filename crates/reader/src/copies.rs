@@ -53,7 +53,7 @@ pub(crate) struct Copy {
     is_idle: bool,
     /// A large value is here and not in `bytes`, so that answers can share it.
     large: Option<Arc<Large>>,
-    /// What the index of that is counted as. A caller may have built it since.
+    /// What its values' indexes are counted as. A caller may have built one since.
     index_bytes: u32,
     /// If the record is a patch, its base, so that the next change costs only its own patch.
     base: Option<Base>,
@@ -220,11 +220,11 @@ impl Copies {
         self.taken = taken;
     }
 
-    /// Counts an index that the key's large value has got. The evictor makes up for it.
+    /// Counts an index that the key's large value or its base has got. The evictor makes up for it.
     #[inline(never)]
     pub(crate) fn recount(&mut self, key: Key) {
         let Some(copy) = self.of(key) else { return };
-        let bytes = copy.large.as_ref().map_or(0, |it| it.size() - it.len()) as u32;
+        let bytes = copy.shared().map(|it| (it.size() - it.len()) as u32).sum();
         let counted = std::mem::replace(&mut copy.index_bytes, bytes);
         self.taken += u64::from(bytes - counted);
     }
@@ -380,10 +380,13 @@ impl Copy {
         std::mem::replace(&mut self.is_idle, true)
     }
 
+    fn shared(&self) -> impl Iterator<Item = &Arc<Large>> {
+        self.large.iter().chain(self.base.as_ref().map(|it| &it.1))
+    }
+
     fn size(&self) -> u64 {
-        let shared = self.large.iter().chain(self.base.as_ref().map(|it| &it.1));
         let own = size_of::<Self>() + self.bytes.len() + self.index_bytes as usize;
-        (own + shared.map(|it| it.len()).sum::<usize>()) as u64
+        (own + self.shared().map(|it| it.len()).sum::<usize>()) as u64
     }
 }
 
