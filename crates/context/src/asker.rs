@@ -60,6 +60,7 @@ pub enum Waiter {
     BlindWrite,
     Load,
     Cleaner,
+    Relister,
     Reaper,
     Renewal,
 }

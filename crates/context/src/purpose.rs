@@ -80,7 +80,10 @@ impl Purpose {
     pub fn transfers_a_table(&self) -> bool {
         match self {
             Self::Buckets(fetch) => {
-                matches!(fetch.waiter, Waiter::Load | Waiter::Scan(..) | Waiter::Cleaner)
+                matches!(
+                    fetch.waiter,
+                    Waiter::Load | Waiter::Scan(..) | Waiter::Cleaner | Waiter::Relister
+                )
             }
             other => matches!(other, Self::FreshRun(_) | Self::CatchUp(_) | Self::Draft { .. }),
         }

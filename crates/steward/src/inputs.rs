@@ -307,6 +307,10 @@ impl Steward {
                 &mut self.log.inventory,
                 page,
             ),
+            Waiter::Relister => {
+                let shard = self.shards.get_mut(of.shard());
+                self.cleaner.relister.fetched(ctx, shard, &mut self.log.inventory, page);
+            }
             Waiter::Reaper => self.reaper.fetched(&mut self.shards, of.shard(), page),
             Waiter::Renewal => {
                 self.renewer.fetched(ctx, self.shards.get_mut(of.shard()), page, fetched);

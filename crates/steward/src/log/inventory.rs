@@ -4,6 +4,8 @@
 //! records of a shard that has left, but never too little. Each *zone* of a segment has a count of its records,
 //! and a list of them unless memory is short. The densest segments lose their lists first, since they are cleaned last.
 //!
+//! A [relisting](crate::upkeep::relist) brings lists back. It changes no count, so all else stays good meanwhile.
+//!
 //! A large pool has millions of zones, so nothing goes over them all.
 
 use std::cmp::Reverse;
@@ -13,6 +15,7 @@ use hotshard_format::batch::USUAL_UPDATE;
 use hotshard_format::ids::{SegmentId, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_wire::prefetch::prefetch_at;
+use rustc_hash::FxHashSet;
 
 /// A zone is 1 MiB, so that going over a list takes about 20 µs, and 200 µs for the smallest records.
 const ZONE_BITS: u32 = 20;
@@ -160,7 +163,7 @@ impl Zone {
     }
 
     #[inline]
-    fn count(&mut self, entry: Entry, bytes: i32, is_victim: bool) {
+    fn count(&mut self, entry: Entry, bytes: i32, is_victim: bool, lists: Lists) {
         if self.is_empty() {
             if bytes < 0 {
                 return;
@@ -176,7 +179,7 @@ impl Zone {
         self.live.names = self.live.names.wrapping_sub(name);
         if self.is_empty() {
             self.list = None;
-        } else if let Some(list) = &mut self.list {
+        } else if let Some(list) = self.list.as_mut().filter(|_| lists != Lists::Filling) {
             push(&mut list.dead, name);
             // A victim's list is about to go as a whole.
             if !is_victim && list.dead.len() > list.entries.len() / DEAD_SHARE {
@@ -210,6 +213,19 @@ impl Sums {
     }
 }
 
+/// How a segment's lists came about.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Lists {
+    /// They have just what is counted.
+    #[default]
+    Exact,
+    /// A relisting has yet to end. Deaths are left out, since one could cancel the only entry of a
+    /// record whose slot has moved behind the walk.
+    Filling,
+    /// They may have entries that are not counted.
+    Loose,
+}
+
 /// What is counted in one segment.
 #[derive(Default)]
 struct Account {
@@ -218,7 +234,23 @@ struct Account {
     is_void: bool,
     /// It is being emptied, so it keeps its lists.
     is_victim: bool,
+    lists: Lists,
+    /// The bytes that have been met or have come since the last relisting began.
+    met: u64,
+    /// So many of the bytes that are counted are known to be of shards that have left.
+    surplus: u64,
     zones: Box<[Zone]>,
+}
+
+impl Account {
+    fn live(&self) -> u64 {
+        self.sums.live.saturating_sub(self.surplus)
+    }
+
+    fn is_listed(&self) -> bool {
+        let is_whole = |zone: &Zone| zone.is_empty() || zone.list.is_some();
+        self.is_void || self.lists != Lists::Filling && self.zones.iter().all(is_whole)
+    }
 }
 
 /// A record that has come, or with negative `bytes` one that has died.
@@ -238,6 +270,8 @@ pub struct Inventory {
     zones: usize,
     sums: Sums,
     victims: Vec<SegmentId>,
+    /// The memory that it was last to fit in.
+    most: u64,
 }
 
 impl Inventory {
@@ -291,7 +325,8 @@ impl Inventory {
         let account = &mut self.accounts[segment];
         let zone = &mut account.zones[zone];
         let before = zone.sums();
-        zone.count(entry, bytes, account.is_victim);
+        zone.count(entry, bytes, account.is_victim, account.lists);
+        account.met += bytes.max(0) as u64;
         account.sums.replace(before, zone.sums());
         self.sums.replace(before, zone.sums());
     }
@@ -325,19 +360,77 @@ impl Inventory {
         self.sums.live = 0;
         for account in &mut self.accounts {
             (account.sums.live, account.is_void) = (0, true);
+            (account.lists, account.surplus) = (Lists::Exact, 0);
         }
     }
 
-    /// Keeps the lists of these segments until the next call, and says whether they have all live records.
-    /// If they do, or once it is cleared, they also get all that are counted later.
-    pub fn set_victims(&mut self, victims: Vec<SegmentId>) -> bool {
+    /// Keeps the lists of these segments until the next call, and gives those whose lists lack live records.
+    /// The others, and all once it is cleared, also get what is counted later.
+    pub fn set_victims(&mut self, victims: Vec<SegmentId>) -> FxHashSet<SegmentId> {
         self.take_in_notes();
         let count = victims.iter().map(|id| id.index() + 1).fold(self.accounts.len(), usize::max);
         self.accounts.resize_with(count, Account::default);
         self.victims.iter().for_each(|id| self.accounts[id.index()].is_victim = false);
         victims.iter().for_each(|id| self.accounts[id.index()].is_victim = true);
         self.victims = victims;
-        self.used_in(&self.victims).all(|(_, zone)| zone.list.is_some())
+        self.victims.iter().copied().filter(|id| !self.accounts[id.index()].is_listed()).collect()
+    }
+
+    /// Begins new lists for the victims that lack them, and for the sparsest other segments whose lists would fit.
+    pub fn begin_relisting(&mut self) {
+        self.take_in_notes();
+        let (mut order, mut listed) = (Vec::new(), Sums::default());
+        for (nth, account) in self.accounts.iter_mut().enumerate() {
+            account.met = 0;
+            order.push((!account.is_victim, account.live(), nth));
+            listed.replace(
+                Sums::default(),
+                if account.sums.listed > 0 { account.sums } else { Sums::default() },
+            );
+        }
+        order.sort_unstable();
+        // The live bytes whose lists would fit, by the lists that there are.
+        let room = self.most.saturating_sub(self.bytes() - self.sums.listed);
+        let mut room = room as f64 * listed.live as f64 / listed.listed.max(1) as f64;
+        for (is_other, live, nth) in order {
+            room -= live as f64;
+            if is_other && room < 0.0 {
+                break;
+            }
+            let account = &mut self.accounts[nth];
+            if !account.is_listed() {
+                account.zones.iter_mut().for_each(|zone| zone.list = Some(List::default()));
+                self.sums.listed -= std::mem::take(&mut account.sums.listed);
+                account.lists = Lists::Filling;
+            }
+        }
+    }
+
+    /// Takes in a record that a relisting has met, with its [`footprint`].
+    #[inline]
+    pub fn meet(&mut self, item: Item, bytes: u32) {
+        let (segment, zone) = item.zone();
+        let Some(account) = self.accounts.get_mut(segment.index()) else { return };
+        account.met += u64::from(bytes);
+        if account.lists == Lists::Filling
+            && let Some(Zone { list: Some(list), .. }) = account.zones.get_mut(zone as usize)
+        {
+            let before = list.bytes();
+            push(&mut list.entries, Entry::new(item));
+            account.sums.listed += list.bytes() - before;
+            self.sums.listed += list.bytes() - before;
+        }
+    }
+
+    /// It has now met all records that were counted when the relisting began, and are still this steward's.
+    pub fn end_relisting(&mut self) {
+        self.take_in_notes();
+        for account in &mut self.accounts {
+            account.surplus = account.surplus.max(account.sums.live.saturating_sub(account.met));
+            if account.lists == Lists::Filling {
+                account.lists = Lists::Loose;
+            }
+        }
     }
 
     fn used_zones(&self, segment: SegmentId) -> impl Iterator<Item = (ZoneId, &Zone)> {
@@ -363,7 +456,7 @@ impl Inventory {
     /// The victims with the least in them are emptied first. A steward that falls behind then holds up few of them, and
     /// those are mostly its own.
     pub fn put_lightest_last(&self, zones: &mut [ZoneId]) {
-        let live = |id: &SegmentId| self.accounts.get(id.index()).map_or(0, |it| it.sums.live);
+        let live = |id: &SegmentId| self.accounts.get(id.index()).map_or(0, Account::live);
         zones.sort_by_key(|(id, _)| Reverse(live(id)));
     }
 
@@ -391,30 +484,42 @@ impl Inventory {
         list.purge();
         let mut items = Vec::from_iter(list.entries.iter().map(|entry| entry.item(id)));
         for item in items.extract_if(.., |item| !is_here(item.of.shard())) {
-            self.remove(item, footprint(item.size, segment_bytes));
+            let (account, bytes) =
+                (&mut self.accounts[id.0.index()], footprint(item.size, segment_bytes));
+            if account.lists == Lists::Exact {
+                account.surplus = account.surplus.saturating_sub(bytes.into());
+                self.remove(item, bytes);
+            }
         }
         items
     }
 
+    /// All that is counted.
     pub fn live_bytes(&mut self) -> u64 {
         self.take_in_notes();
         self.sums.live
     }
 
+    /// The part of that which is known to be of shards that have left.
+    pub fn surplus(&self) -> u64 {
+        self.accounts.iter().map(|account| account.surplus.min(account.sums.live)).sum()
+    }
+
     /// The live bytes of each segment, in the order of their ids.
     pub fn live(&mut self) -> impl ExactSizeIterator<Item = u32> {
         self.take_in_notes();
-        self.accounts.iter().map(|account| account.sums.live.try_into().unwrap_or(u32::MAX))
+        self.accounts.iter().map(|account| account.live().try_into().unwrap_or(u32::MAX))
     }
 
     /// Drops the lists of the densest segments if it takes more memory than this, and then up to a sixteenth more.
     pub fn fit(&mut self, most: u64, segment_bytes: u32) {
         self.take_in_notes();
+        self.most = most;
         if self.bytes() <= most || self.sums.listed == 0 {
             return;
         }
         let bits = segment_bytes.next_power_of_two().ilog2();
-        let grade = |it: &Account| ((it.sums.live as usize * GRADES) >> bits).min(GRADES - 1);
+        let grade = |it: &Account| ((it.live() as usize * GRADES) >> bits).min(GRADES - 1);
         let mut by_grade = [0; GRADES];
         let may_lose = |account: &Account| account.sums.listed > 0 && !account.is_victim;
         for account in self.accounts.iter().filter(|account| may_lose(account)) {
@@ -452,7 +557,7 @@ mod tests {
     }
 
     fn take(inventory: &mut Inventory, segment: u32) -> Option<Vec<Item>> {
-        inventory.set_victims(vec![SegmentId(segment)]).then(|| {
+        inventory.set_victims(vec![SegmentId(segment)]).is_empty().then(|| {
             let zones = inventory.zones_to_empty(&[SegmentId(segment)]).into_iter().rev();
             zones.flat_map(|id| inventory.items(id, |_| true, MAX_SEGMENT_BYTES)).collect()
         })

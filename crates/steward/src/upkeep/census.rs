@@ -11,6 +11,7 @@ use hotshard_format::slot::Slot;
 use crate::log::changes::Logged;
 use crate::log::inventory::{Inventory, Item, footprint};
 use crate::shard::ShardState;
+use crate::upkeep::relist::Relisting;
 
 #[derive(Default)]
 pub struct Census {
@@ -27,6 +28,8 @@ pub struct Census {
     /// Which pages are counted, in the tables of this birth.
     pages: Vec<bool>,
     born: MapVersion,
+    /// What it has counted has yet to be met by the relisting.
+    pub(super) relisting: Option<Relisting>,
 }
 
 impl Census {
@@ -65,6 +68,16 @@ impl ShardState {
     /// Whether the inventory may lack a slot of a counted page that the census has not seen as awaited.
     pub fn is_miscounted(&self) -> bool {
         self.census.is_doubted || self.census.awaitings != self.index.awaitings
+    }
+
+    /// Whether slots may come to its index, or leave it, without being published. Each pass then counts all anew.
+    pub fn is_unsteady(&self, ctx: &Context) -> bool {
+        let lacks_tables = ctx.shard(self.id).tables.are_lost() || self.awaits_bequest(ctx);
+        self.census.has_begun()
+            && (self.is_miscounted()
+                || self.census.has_gaps
+                || self.index.has_lost_slots()
+                || lacks_tables && self.index.keys().is_none())
     }
 
     /// Counts a page that is in memory, and says whether it was yet to be counted.

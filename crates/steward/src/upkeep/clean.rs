@@ -3,6 +3,7 @@
 //!
 //! It works in *passes*, at its own pace. A pass has the shards and the victims of the map in which it began.
 //! The [`Inventory`] has their records, and a shard's index is walked only if it is not counted there yet.
+//! A victim that has lost its lists is left to a later pass, while the [`Relister`] brings them back.
 //! Nothing is ever pointed at a victim anew, so once a shard's relocations are in all its tables, the
 //! shard is clean for good.
 
@@ -24,14 +25,15 @@ use crate::shard::index::PAGE_BYTES;
 use crate::shard::unclaimed::Unclaimed;
 use crate::shard::walk::{Next, Walk, has_come};
 use crate::shard::{ShardState, Shards};
-use crate::upkeep::effort::{Aim, Effort, Pages};
+use crate::upkeep::effort::{Aim, Effort, Pages, rested};
 use crate::upkeep::moves::{Moves, Parts};
+use crate::upkeep::relist::Relister;
 use crate::upkeep::survey::Surveyor;
 use crate::upkeep::victims::Victims;
 
 /// The most pages that are being fetched, which is 4 MiB.
-const FETCHES: u32 = 256;
-/// All is counted anew once one part in this many of the inventory is a surplus, which shards leave as they go.
+pub(super) const FETCHES: u32 = 256;
+/// A relisting begins once one part in this many of the inventory is a surplus, which shards leave as they go.
 const SURPLUS_SHARE: u64 = 12;
 const SAMPLE: usize = 1024;
 const REVIEW: Duration = Duration::from_millis(2);
@@ -39,8 +41,6 @@ const REVIEW: Duration = Duration::from_millis(2);
 const RARER: u32 = 5;
 /// How often the last report is repeated while any of its victims is queued.
 const REPEAT: Duration = Duration::from_millis(300);
-/// After a pass that had to count all anew, the next waits up to so many times as long for more victims.
-const REST: (u32, Duration) = (4, Duration::from_secs(2));
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -130,6 +130,7 @@ pub struct Cleaner {
     fetches: u32,
     /// When a page was last counted.
     walked: Moment,
+    pub relister: Relister,
     moves: Moves,
     surveyor: Surveyor,
     /// The last pass that ended, while any of its victims is queued.
@@ -163,6 +164,9 @@ impl Cleaner {
         }
         self.surveyor.poll(ctx);
         self.repeat_report(ctx);
+        let mut slice = ctx.turn.fresh();
+        let parts = (&mut *shards, &mut log.inventory);
+        self.is_wanted |= self.relister.poll(ctx, self.effort.aim, parts, &mut slice);
         if self.pass.is_none() && !shards.ids.is_empty() && self.is_due(ctx) {
             self.begin(ctx, shards, &mut log.inventory);
         }
@@ -178,7 +182,6 @@ impl Cleaner {
         self.moves.log_some(ctx, (shards, log, writes));
         // A pass can be cut short only once all is counted, so no walk waits for relocations.
         // Its pace may be more than the thread can do, and then each long turn would earn a longer one.
-        let mut slice = ctx.turn.fresh();
         while self.walk(ctx, shards, &mut log.inventory).is_some() {
             slice.pay(PAGE_BYTES as usize);
             if slice.is_quarter_spent() {
@@ -213,8 +216,7 @@ impl Cleaner {
 
     fn begin(&mut self, ctx: &Context, shards: &mut Shards, inventory: &mut Inventory) {
         let (as_of, cleaning) = (ctx.map.version, ctx.map.globals.cleaning);
-        let lacks_lists =
-            !inventory.set_victims(self.victims.ids().collect()) && upheld(Rule::WalkForUnlisted);
+        let mut unlisted = inventory.set_victims(self.victims.ids().collect());
         let aim = match self.victims.is_empty() {
             true => Aim::Survey,
             false if self.victims.has_forfeits(ctx) => Aim::Forfeit,
@@ -225,14 +227,23 @@ impl Cleaner {
         let is_new = survey.is_some_and(|name| name > self.surveyor.name);
         let is_exact = aim == Aim::Forfeit
             || is_new && (cleaning.is_exact || ctx.map.globals.space == Space::Full);
-        let walks = lacks_lists
-            || has_surplus(shards, inventory, is_exact)
-            || shards.all().any(|shard| is_unsteady(ctx, shard));
+        let (held, own) = (inventory.live_bytes(), shards.all().map(|it| it.census.live).sum());
+        let walks = is_exact && held != own
+            || own > held + held / SURPLUS_SHARE
+            || unlisted.iter().any(|id| self.victims.is_taken(*id))
+                && upheld(Rule::WalkForUnlisted)
+            || shards.all().any(|shard| shard.is_unsteady(ctx));
+        if walks || !upheld(Rule::WalkForUnlisted) {
+            unlisted.clear();
+        }
+        let has_surplus = || held - inventory.surplus() > own + own / SURPLUS_SHARE;
+        self.relister.is_wanted = !unlisted.is_empty() || held > own && has_surplus();
         (self.passes, self.last) = (self.passes + 1, as_of);
-        let victims = self.victims.take(self.passes);
+        let victims = self.victims.take(self.passes, &unlisted);
         self.effort.begin(ctx, inventory.left_in(&victims), aim);
         if walks {
             inventory.clear();
+            self.relister.give_up();
             shards.for_each(ShardState::begin_census);
         }
         if let Some(name) = survey.filter(|_| is_new) {
@@ -260,10 +271,8 @@ impl Cleaner {
     }
 
     fn end(&mut self, ctx: &mut Context, pass: Pass) {
-        let (took, cleaning) = (ctx.now - pass.began, ctx.map.globals.cleaning);
         if pass.walks && self.effort.aim == Aim::Space {
-            self.rests_until =
-                ctx.now + (took * REST.0).min(cleaning.longest_pass() / 2).min(REST.1);
+            self.rests_until = rested(ctx, pass.began);
         }
         self.ended = self.pass.take();
         self.repeat.reset();
@@ -434,9 +443,7 @@ impl Cleaner {
     fn review_walk(&mut self, ctx: &mut Context, shard: &mut ShardState, left: &mut Pages) {
         if !shard.census.is_whole {
             let unasked = shard.cleaning.progress.walk.pages_left(shard);
-            let away = unasked.min(shard.index.absent_pages());
-            left.here += u64::from(unasked - away);
-            left.away += u64::from(away);
+            left.add(shard, unasked);
             if unasked > 0 {
                 self.queue.push(shard.id);
             }
@@ -503,24 +510,6 @@ impl Cleaner {
         });
         self.surveyor.answer(counted, &slack, inventory);
     }
-}
-
-/// Whether the inventory holds too much beyond the shards' own records.
-fn has_surplus(shards: &Shards, inventory: &mut Inventory, is_exact: bool) -> bool {
-    let held = inventory.live_bytes();
-    let own: u64 = shards.all().map(|shard| shard.census.live).sum();
-    held.abs_diff(own) > if is_exact { 0 } else { held / SURPLUS_SHARE }
-}
-
-/// Whether slots may come to the shard's index, or leave it, without being published. Each pass then walks.
-fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
-    let tables = &ctx.shard(shard.id).tables;
-    let lacks_tables = tables.are_lost() || shard.awaits_bequest(ctx);
-    shard.census.has_begun()
-        && (shard.is_miscounted()
-            || shard.census.has_gaps
-            || shard.index.has_lost_slots()
-            || lacks_tables && shard.index.keys().is_none())
 }
 
 /// It goes by a sample of the segments, since a pass over a large map would hold up requests.

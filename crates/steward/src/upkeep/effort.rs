@@ -11,6 +11,7 @@ use hotshard_context::background::{Class, GENTLE};
 use hotshard_format::time::Moment;
 
 use crate::log::Log;
+use crate::shard::ShardState;
 use crate::shard::index::PAGE_BYTES;
 use crate::shard::load::bulk_rate;
 use crate::upkeep::under_way::UnderWay;
@@ -42,6 +43,15 @@ const WINDOW: u64 = GENTLE;
 /// A node that is otherwise idle waits this long, so that its frames are worth sending.
 const GATHER: Duration = Duration::from_micros(500);
 
+/// After a walk of the whole index, the next waits up to so many times as long for more victims.
+const REST: (u32, Duration) = (4, Duration::from_secs(2));
+
+/// When the rest ends after such a walk, which `began` then.
+pub fn rested(ctx: &Context, began: Moment) -> Moment {
+    let most = (ctx.map.globals.cleaning.longest_pass() / 2).min(REST.1);
+    ctx.now + ((ctx.now - began) * REST.0).min(most)
+}
+
 /// The most urgent thing that a pass is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Aim {
@@ -62,11 +72,55 @@ pub struct Pages {
 }
 
 impl Pages {
+    fn one(fetched: bool) -> Self {
+        Self { here: u64::from(!fetched), away: u64::from(fetched) }
+    }
+
+    /// Adds the last so many pages of a shard.
+    pub fn add(&mut self, shard: &ShardState, pages: u32) {
+        let away = pages.min(shard.index.absent_pages());
+        self.here += u64::from(pages - away);
+        self.away += u64::from(away);
+    }
+
     /// A walk that fetches pages is a load of the table, so its gentle pace is that of loads.
     fn work(self, ctx: &Context) -> u64 {
         let fetch = PAGE_BYTES * GENTLE / bulk_rate(ctx).max(1);
         self.here * PAGE + self.away * fetch.max(PAGE)
     }
+}
+
+/// The pace of a walk that goes on beside the passes. It gets half of the time of the longest.
+#[derive(Default)]
+pub struct Lap {
+    pages: Pages,
+    pace: Pace,
+}
+
+impl Lap {
+    pub fn new(pages: Pages) -> Self {
+        Self { pages, ..Self::default() }
+    }
+
+    /// Whether it is time for another page. If not, it asks for a poll.
+    pub fn is_due(&self, ctx: &mut Context) -> bool {
+        is_due(ctx, self.pace.free_at())
+    }
+
+    pub fn page(&mut self, ctx: &Context, fetched: bool) {
+        let time = ctx.map.globals.cleaning.longest_pass() / 2;
+        let least = if ctx.map.globals.space.has_room() { 1.0 } else { SHORTAGE };
+        let multiple = self.pages.work(ctx) as f64 / time.as_secs_f64() / GENTLE as f64;
+        let rate = (multiple.clamp(least, MOST) * GENTLE as f64) as u64;
+        self.pace.spend(ctx.background.since(), Pages::one(fetched).work(ctx), rate);
+    }
+}
+
+fn is_due(ctx: &mut Context, due: Moment) -> bool {
+    if due > ctx.now {
+        ctx.wake_at(due.max(ctx.now + GATHER));
+    }
+    due <= ctx.now
 }
 
 #[derive(Default)]
@@ -145,10 +199,7 @@ impl Effort {
     /// Whether it is time for more work. If not, it asks for a poll.
     pub fn is_due(&self, ctx: &mut Context) -> bool {
         let due = ctx.background.free_at(Class::Cleaning);
-        if due > ctx.now {
-            ctx.wake_at(due.max(ctx.now + GATHER));
-        }
-        due <= ctx.now
+        is_due(ctx, due)
     }
 
     /// Whether another relocation may be under way. If not, the next review may make room.
@@ -158,7 +209,7 @@ impl Effort {
     }
 
     pub fn page(&mut self, ctx: &mut Context, fetched: bool) {
-        let work = Pages { here: u64::from(!fetched), away: u64::from(fetched) }.work(ctx);
+        let work = Pages::one(fetched).work(ctx);
         (self.pages, self.walking) = (self.pages + 1, self.walking + work);
         ctx.background.spend(Class::Cleaning, work, ctx.now);
     }

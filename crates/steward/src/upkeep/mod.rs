@@ -7,6 +7,7 @@ mod effort;
 mod moves;
 pub mod passed;
 pub mod reap;
+pub mod relist;
 pub mod slack;
 mod survey;
 pub mod timers;

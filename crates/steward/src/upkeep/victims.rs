@@ -69,9 +69,11 @@ impl Victims {
             .any(|row| row.state == SegmentState::Forfeit)
     }
 
-    /// Takes all for a pass.
-    pub fn take(&mut self, pass: u64) -> Vec<SegmentId> {
-        self.all.values_mut().for_each(|it| _ = it.taken.get_or_insert(pass));
+    /// Takes all for a pass, but for those that must wait.
+    pub fn take(&mut self, pass: u64, waiting: &FxHashSet<SegmentId>) -> Vec<SegmentId> {
+        for (_, it) in self.all.iter_mut().filter(|(id, _)| !waiting.contains(id)) {
+            it.taken.get_or_insert(pass);
+        }
         self.taken()
     }
 
