@@ -12,6 +12,7 @@ use tracing::debug;
 use super::crowding::live;
 use super::loss::share_at_risk;
 use super::marks::{Marks, Outlook};
+use super::supervision::Flow;
 use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
 use super::{Cleaner, Clearer, DENSE, STALE};
 use crate::clock::Awake;
@@ -288,6 +289,7 @@ impl Cleaner {
                 && self.spare(supply, view) > 0
         };
         victims < MAX_VICTIMS
+            && self.supervisor.backlog.flow != Flow::Blocked
             && !view.state.is_forfeiting()
             && (!self.is_careful()
                 || victims == 0 && survey.is_none()

@@ -39,6 +39,18 @@ pub(super) struct Backlog {
     pub laggards: BTreeSet<Incarnation>,
     /// No more than half of the stewards owe any victim.
     pub most_are_idle: bool,
+    pub flow: Flow,
+}
+
+/// A steward that counts new shards owes every victim, so more would only take the room that puts need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Flow {
+    #[default]
+    Open,
+    /// Nothing has been freed of an overdue batch or of any later one.
+    Blocked,
+    /// It is time to try one more victim, which the laggards may let go of. That is ever rarer.
+    Probing,
 }
 
 impl Backlog {
@@ -52,8 +64,10 @@ impl Backlog {
 #[derive(Debug, Default)]
 pub(super) struct Supervisor {
     pub backlog: Backlog,
-    /// When each batch in the queue was first seen.
-    batches: BTreeMap<MapVersion, Awake>,
+    /// When each batch in the queue was first seen, and how many victims it has left.
+    batches: BTreeMap<MapVersion, (Awake, usize)>,
+    /// The newest batch of which a victim has left the queue.
+    freed: MapVersion,
     /// What has been queued and not moved, by the stewards' counts, and their count when that was last taken off.
     unmoved_bytes: (u64, u64),
     /// The oldest victim's batch, its debtors, and their steps.
@@ -85,7 +99,7 @@ impl Supervisor {
         let (stewards, mut ages) = (view.state.holdings().count(), BTreeMap::new());
         // For so long have most stewards owed something. That is the doing of the links or of a failover, and not theirs.
         let usual = all.into_iter().find_map(|victim| {
-            let age = view.awake - self.batches[&victim.queued];
+            let age = view.awake - self.batches[&victim.queued].0;
             victim.debtors().for_each(|id| _ = ages.entry(id).or_insert(age));
             (2 * ages.len() > stewards).then_some(age)
         });
@@ -96,16 +110,32 @@ impl Supervisor {
         overdue
     }
 
+    fn flow(&self, overdue: Duration, view: View) -> Flow {
+        let whole = self.batches.range(self.freed.next()..);
+        let mut ages = whole.map(|(_, (since, _))| view.awake - *since);
+        let oldest = ages.next().unwrap_or_default();
+        match oldest.checked_sub(overdue) {
+            None => Flow::Open,
+            Some(blocked) if ages.next_back().unwrap_or(oldest) < blocked / 2 => Flow::Blocked,
+            Some(_) => Flow::Probing,
+        }
+    }
+
     /// Sums up the queue, which is short beside the pool.
     pub fn follow(&mut self, view: View, totals: &Counters) {
         let (victims, seen) = (&view.state.victims, std::mem::take(&mut self.batches));
-        let since = |version| (version, seen.get(&version).copied().unwrap_or(view.awake));
-        self.batches = victims.values().map(|victim| since(victim.queued)).collect();
+        for Victim { queued, .. } in victims.values() {
+            let since = seen.get(queued).map_or(view.awake, |it| it.0);
+            self.batches.entry(*queued).or_insert((since, 0)).1 += 1;
+        }
+        let shrunk = seen.iter().rfind(|(version, it)| self.batches.get(version) != Some(it));
+        self.freed = self.freed.max(shrunk.map(|it| *it.0).unwrap_or_default());
 
         let (block, stewards) =
             (f64::from(view.map.settings.segment_bytes), view.state.holdings().count());
         let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
         let overdue = self.find_laggards(&mut backlog, view);
+        backlog.flow = self.flow(overdue, view);
         for (&id, victim) in victims.iter() {
             let mover = view.stock.found().and_then(|found| found.mover(id));
             let mover_owes = mover.is_none_or(|mover| victim.is_owed_by(mover));
@@ -115,7 +145,7 @@ impl Supervisor {
             backlog.unmoved += live * share;
             let is_new = !seen.contains_key(&victim.queued);
             new_bytes += if is_new { u64::from(victim.live_bytes) } else { 0 };
-            if view.awake - self.batches[&victim.queued] > overdue {
+            if view.awake - self.batches[&victim.queued].0 > overdue {
                 backlog.parked.insert(id);
                 continue;
             }

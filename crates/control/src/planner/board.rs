@@ -88,6 +88,11 @@ impl Node {
         self.budget.saturating_sub(self.holding.index_bytes)
     }
 
+    /// The bytes of the tables that it is reading, or has been asked to.
+    pub fn to_read(&self) -> u64 {
+        self.unread + self.intake
+    }
+
     /// Whether it can be asked to own another table in this turn.
     pub fn can_load(&self, piece: &Piece) -> bool {
         self.room() >= piece.bytes && self.can_read(piece)

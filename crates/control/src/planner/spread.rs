@@ -13,6 +13,8 @@ const FILL_TURNS: u32 = 16;
 const SLACK: f64 = 0.75;
 /// Filling waits while the node has this many bytes of tables yet to read, since no victim is freed until it has.
 const MOST_UNREAD: u64 = 256 << 20;
+/// For that reason too, a drain goes to the nodes with the least to read, in steps of about a second's reading.
+const READ_STEP: u64 = 64 << 20;
 
 /// Gives away the shards of nodes that are draining or relieved, whatever their dwell time.
 pub(super) fn drain(board: &mut Board, offload: bool) {
@@ -32,7 +34,10 @@ pub(super) fn drain(board: &mut Board, offload: bool) {
             let owns =
                 |at: usize| lost || (offload || !poolable) && board.nodes[at].room() >= piece.bytes;
             let takers = board.open().filter(|at| poolable || owns(*at));
-            let best = takers.min_by_key(|at| (!owns(*at), board.nodes[*at].holding.shards()));
+            let best = takers.min_by_key(|&at| {
+                let node = &board.nodes[at];
+                (!owns(at), node.to_read() / READ_STEP, node.holding.shards())
+            });
             if let Some(to) = best.filter(|_| board.free(&piece)) {
                 board.place(&piece, from, to, owns(to));
             }

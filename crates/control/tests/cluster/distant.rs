@@ -53,3 +53,28 @@ fn no_put_lacks_room_beside_a_slow_steward_when_a_node_and_a_server_die() {
     assert_eq!(shortage(&mut cluster, ms(20_000)), Duration::ZERO);
     assert_eq!(cluster.status().under_replicated, 0);
 }
+
+/// It owes every victim meanwhile, so others that are queued in their place would only use up the room.
+#[test]
+fn the_queue_waits_for_an_heir_that_counts_for_a_long_time() {
+    let mut cluster = mixed();
+    cluster.nodes[0].is_distant(ms(200), ms(8000));
+    let (shard, heir) = (ShardId(1), cluster.nodes[0].id.unwrap());
+    let row = cluster.map().shards[shard.index()].clone();
+    assert_ne!(row.placement.steward, heir);
+    let placement = Placement { steward: heir, ..row.placement };
+    let giver = cluster.nodes.iter_mut().find(|it| it.id == Some(row.placement.steward));
+    giver.unwrap().receive(ToNode::Advice(vec![Advice { shard, epoch: row.epoch, placement }]));
+    for _ in 0..40 {
+        let short = shortage(&mut cluster, ms(500));
+        let s = cluster.status();
+        let v = cluster.map().all_segments().filter(|(_, row)| row.state.is_victim()).count();
+        println!(
+            "{short:?} used {:.3} victims {v} freed {} withdrawn {:?}",
+            s.pool_used_bytes as f64 / s.pool_bytes as f64,
+            s.segments_cleaned,
+            cluster.map().globals.cleaning.withdrawn
+        );
+    }
+    panic!();
+}

@@ -6,7 +6,7 @@ use hotshard_map::{Bequest, BequestKind, Placement, Proposal, Shard, ToCoordinat
 
 use crate::model::{Cluster, Node, Server, Shape, ms};
 
-fn ask(cluster: &mut Cluster, request: Request) -> Result<Progress, Refusal> {
+pub fn ask(cluster: &mut Cluster, request: Request) -> Result<Progress, Refusal> {
     let now = cluster.now;
     cluster.control().request(request, now)
 }

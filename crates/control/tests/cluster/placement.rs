@@ -724,6 +724,22 @@ fn a_new_node_gets_its_share_no_faster_than_it_reads_the_tables() {
 }
 
 #[test]
+fn a_drain_gives_the_emptiest_node_no_more_to_read_than_the_others() {
+    let shape = Shape { buckets: 8 << 12, segments_per_server: 2000, ..shape() };
+    let mut cluster = loaded(&shape, 1e6);
+    cluster.nodes.push(Node::new(10, u64::MAX));
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
+    cluster.run(ms(4000));
+    let owned = |cluster: &mut Cluster, nth: usize| cluster.status().node_list[nth].shards_owned;
+    let (before, leaver) = (owned(&mut cluster, 10), cluster.nodes[0].id.unwrap());
+    assert!(
+        crate::operators::ask(&mut cluster, hotshard_control::Request::DrainNode(leaver)).is_ok()
+    );
+    cluster.within(ms(5000), |c| owned(c, 0) == 0);
+    assert_eq!(owned(&mut cluster, 10), before);
+}
+
+#[test]
 fn a_new_nodes_memory_is_used_for_shards_that_did_not_fit() {
     let mut cluster = Cluster::formed(&Shape { index_budget: 80 * TABLE, ..shape() });
     assert_eq!(cluster.status().shards_pooled, 224);

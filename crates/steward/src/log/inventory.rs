@@ -544,7 +544,7 @@ impl Inventory {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use hotshard_format::MAX_SEGMENT_BYTES;
     use proptest::prelude::*;
@@ -624,7 +624,72 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_relisting_finds_the_surplus_and_lists_what_fits() {
+        let mut inventory = Inventory::default();
+        let all = [(0, 1, 1000), (1, 1, 500), (1, 2, 9000), (2, 1, 90_000), (3, 1, 95_000)];
+        for (segment, nth, bytes) in all {
+            inventory.add(item(segment, nth), bytes);
+        }
+        inventory.set_victims(vec![SegmentId(0)]);
+        inventory.fit(0, 1 << 20);
+        inventory.fit(inventory.bytes() + 20 * inventory.sums.listed, 1 << 20);
+        inventory.set_victims(vec![SegmentId(3)]);
+        inventory.begin_relisting();
+        assert_eq!(take(&mut inventory, 3), None);
+        for (segment, nth, bytes) in all.into_iter().filter(|it| it.1 == 1) {
+            inventory.meet(item(segment, nth), bytes);
+        }
+        inventory.end_relisting();
+        assert!(inventory.live().eq([1000, 500, 90_000, 95_000]));
+        let lists = [1, 2, 3].map(|segment| take(&mut inventory, segment));
+        assert_eq!(lists, [Some(vec![item(1, 1)]), None, Some(vec![item(3, 1)])]);
+    }
+
     proptest! {
+        /// Each record's slot is at one of 30 places, and may go to another with no new record.
+        #[test]
+        fn a_list_that_is_called_whole_has_every_live_record(
+            steps in proptest::collection::vec((0u8..20, 0u32..3, 0u32..8, 0u32..30), 1..900),
+        ) {
+            let (mut inventory, mut slots) = (Inventory::default(), BTreeMap::new());
+            let mut walk = None;
+            for (step, segment, nth, place) in steps {
+                let (item, bytes) = (item(segment, nth), |it: Item| footprint(it.size, MAX_SEGMENT_BYTES));
+                match step {
+                    0..6 => {
+                        inventory.add(item, bytes(item));
+                        if slots.insert(item, place).is_some() {
+                            inventory.remove(item, bytes(item));
+                        }
+                    }
+                    6 | 7 if slots.remove(&item).is_some() => inventory.remove(item, bytes(item)),
+                    // Its shard leaves.
+                    8 => _ = slots.remove(&item),
+                    9 if place < 6 => inventory.fit(u64::from(place) * 200, MAX_SEGMENT_BYTES),
+                    10 if inventory.set_victims(vec![item.segment]).is_empty() => {
+                        let is_here = |id| slots.keys().any(|it| it.of.shard() == id);
+                        let zones = inventory.zones_to_empty(&[item.segment]).into_iter();
+                        let listed = zones.flat_map(|id| inventory.items(id, is_here, MAX_SEGMENT_BYTES));
+                        let listed = BTreeSet::from_iter(listed);
+                        prop_assert!(slots.keys().all(|it| it.segment != item.segment || listed.contains(it)));
+                    }
+                    _ => {
+                        let at = *walk.get_or_insert_with(|| { inventory.begin_relisting(); 0 });
+                        for (&item, _) in slots.iter().filter(|(_, place)| **place / 3 == at) {
+                            inventory.meet(item, bytes(item));
+                        }
+                        walk = (at < 9).then_some(at + 1);
+                        if walk.is_none() {
+                            inventory.end_relisting();
+                        }
+                    }
+                }
+                let live: u32 = slots.keys().copied().map(bytes).sum();
+                prop_assert!(inventory.live().sum::<u32>() >= live);
+            }
+        }
+
         #[test]
         fn a_whole_list_agrees_with_a_set(
             steps in proptest::collection::vec((0u32..3, 0u32..100), 1..900), most in 0u64..20_000,

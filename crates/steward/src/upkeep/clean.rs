@@ -566,6 +566,62 @@ mod tests {
         assert_eq!(ctx.proposals, [cleaned]);
     }
 
+    /// One shard of many pages has been counted, and has one record, in the first of two segments.
+    fn counted() -> (Context, Cleaner, (Shards, Log, crate::write::Writes)) {
+        let (mut ctx, mut cleaner) = (with_tables([]), Cleaner::default());
+        let (mut shards, mut log, writes) = <(Shards, Log, _)>::default();
+        let mut row = ctx.shard(ShardId(0)).clone();
+        row.tables =
+            Tables::new(row.tables.born, 1 << 16, [Extent { server: ServerId(1), offset: 0 }]);
+        let mut shard = ShardState::new(ShardId(0), &row, true);
+        ctx.map.change(Change::Shard(shard.id, row));
+        ctx.map.settings.segment_bytes = 1 << 20;
+        for page in 0..shard.index.pages() {
+            let slots = vec![Slot::UNUSED; positions_in(shard.index.page_range(page)).len()];
+            shard.index.install_page(page, &slots);
+        }
+        shard.index.set(0, Slot::in_batch(7, 0, 64, false).placed(SegmentId(0), 64));
+        (0..shard.index.pages()).for_each(|it| _ = shard.count_page(&ctx, &mut log.inventory, it));
+        shard.census.is_whole = true;
+        shards.insert(shard);
+        (ctx.map.version, ctx.map.globals.cleaning.queued) = (MapVersion(1), MapVersion(1));
+        ctx.map.globals.cleaning.lasts_millis = 60_000;
+        for id in [0, 1].map(SegmentId) {
+            let (born, replicas) = Default::default();
+            let row = Segment { born, replicas, state: SegmentState::Victim };
+            ctx.map.change(Change::Segment(id, Some(row)));
+            cleaner.follow_segment(&ctx, &mut log.inventory, id);
+        }
+        (ctx, cleaner, (shards, log, writes))
+    }
+
+    #[test]
+    fn a_victim_with_no_list_holds_up_no_other() {
+        let (mut ctx, mut cleaner, (mut shards, mut log, mut writes)) = counted();
+        log.inventory.fit(0, 1 << 20);
+        let cleaned = Proposal::Cleaned { as_of: MapVersion(1), victims: vec![SegmentId(1)] };
+        for millis in 1..200 {
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(1));
+            cleaner.poll(&mut ctx, (&mut shards, &mut log, &mut writes));
+            assert!(millis < 5 || !ctx.proposals.is_empty());
+        }
+        assert!(ctx.proposals.iter().all(|it| *it == cleaned));
+        assert_eq!((ctx.counters.pages_walked, cleaner.moves.unfinished().len()), (1024, 1));
+    }
+
+    #[test]
+    fn the_records_of_shards_that_have_left_hold_up_no_victim() {
+        let (mut ctx, mut cleaner, (mut shards, mut log, mut writes)) = counted();
+        let left = Slot::in_batch(7, 0, 64, false).placed(SegmentId(2), 64);
+        log.inventory.add(crate::log::inventory::Item::new(ShardId(1), left), 1000);
+        for millis in 1..200 {
+            (ctx.pacing.last_pool_round, ctx.now) = (ctx.now, ctx.now + Duration::from_millis(1));
+            cleaner.poll(&mut ctx, (&mut shards, &mut log, &mut writes));
+            assert!(millis < 5 || cleaner.moves.has_listed());
+        }
+        assert_eq!((ctx.counters.pages_walked, log.inventory.surplus()), (1024, 1000));
+    }
+
     /// Its turns have become long, and each would earn the walk a longer one.
     #[test]
     fn an_urgent_walk_leaves_most_of_each_turn_to_writes() {

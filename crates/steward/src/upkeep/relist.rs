@@ -74,10 +74,11 @@ impl Relister {
             if !self.lap.is_due(ctx) {
                 return false;
             }
-            match shards.get_mut(id).filter(|shard| shard.census.relisting.is_some()) {
+            let shard = shards.get_mut(id).filter(|shard| shard.census.relisting.is_some());
+            match shard.map(|shard| self.step(ctx, shard, inventory)) {
                 None => _ = self.queue.pop_front(),
-                Some(shard) if self.step(ctx, shard, inventory) => slice.pay(PAGE_BYTES as usize),
-                Some(_) => {
+                Some(true) => slice.pay(PAGE_BYTES as usize),
+                Some(false) => {
                     self.queue.rotate_left(1);
                     waiting += 1;
                 }
