@@ -125,7 +125,7 @@ impl Cleaner {
         // Nothing is freed while a steward is gone, and puts need the room that relocations would take meanwhile.
         let is_stopped = !view.state.victims.is_empty()
             && view.state.holdings().any(|(steward, _)| !reports.is_fresh(steward, view.awake));
-        let needed = (repair || marks.free < marks.low) && !is_stopped;
+        let needed = (repair || marks.free < marks.low || self.supervisor.backlog.probes) && !is_stopped;
         if !(needed && self.may_queue(supply, view) && self.due(view, totals, repair)) {
             steps.extend(self.hasten(supply, view));
             return steps.extend(self.survey(false, view, totals));
@@ -156,6 +156,9 @@ impl Cleaner {
             selection.pick_for_space(&all, marks.batch, budget, dense);
         } else if informed {
             selection.pick_for_space(&all, lack.min(self.meter.gain), budget, dense);
+        }
+        if backlog.probes && informed && selection.len() == 0 {
+            selection.pick_for_space(&all, 0.01, marks.budget.min(1.0), dense);
         }
         let (for_puts, moved_for_puts) = (selection.prompt_gain.max(0.0), selection.live);
         let urgent = Clearer::urgent_floor(supply, view).filter(|_| self.clearer.waits);

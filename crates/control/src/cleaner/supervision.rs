@@ -40,6 +40,7 @@ pub(super) struct Backlog {
     /// No more than half of the stewards owe any victim.
     pub most_are_idle: bool,
     pub flow: Flow,
+    pub probes: bool,
 }
 
 /// A steward that counts new shards owes every victim, so more would only take the room that puts need.
@@ -135,7 +136,10 @@ impl Supervisor {
             (f64::from(view.map.settings.segment_bytes), view.state.holdings().count());
         let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
         let overdue = self.find_laggards(&mut backlog, view);
-        backlog.flow = self.flow(overdue, view);
+        let mode = std::env::var("MODE").unwrap_or_default();
+        backlog.flow = if mode == "base" { Flow::Open } else { self.flow(overdue, view) };
+        let flow = backlog.flow;
+        if mode == "budget" { backlog.flow = Flow::Open; backlog.probes = flow == Flow::Probing; }
         for (&id, victim) in victims.iter() {
             let mover = view.stock.found().and_then(|found| found.mover(id));
             let mover_owes = mover.is_none_or(|mover| victim.is_owed_by(mover));
@@ -147,7 +151,7 @@ impl Supervisor {
             new_bytes += if is_new { u64::from(victim.live_bytes) } else { 0 };
             if view.awake - self.batches[&victim.queued].0 > overdue {
                 backlog.parked.insert(id);
-                continue;
+                if mode != "budget" || victim.queued <= self.freed { continue; }
             }
             // One that a ledger has yet to read is only retained.
             let row = view.map.segment(id).filter(|_| view.state.topic_of(id).is_none());
