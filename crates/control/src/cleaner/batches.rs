@@ -290,6 +290,7 @@ impl Cleaner {
             self.supervisor.backlog.most_are_idle
                 && view.awake - self.planned.at >= LEAST_PAUSE
                 && self.spare(supply, view) > 0
+                && (std::env::var("MODE").unwrap_or_default() != "floor" || supply.free > supply.kept + self.owed())
         };
         victims < MAX_VICTIMS
             && self.supervisor.backlog.flow != Flow::Blocked

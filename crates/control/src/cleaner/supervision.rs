@@ -69,6 +69,7 @@ pub(super) struct Supervisor {
     batches: BTreeMap<MapVersion, (Awake, usize)>,
     /// The newest batch of which a victim has left the queue.
     freed: MapVersion,
+    took: (Duration, Awake),
     /// What has been queued and not moved, by the stewards' counts, and their count when that was last taken off.
     unmoved_bytes: (u64, u64),
     /// The oldest victim's batch, its debtors, and their steps.
@@ -130,6 +131,11 @@ impl Supervisor {
             self.batches.entry(*queued).or_insert((since, 0)).1 += 1;
         }
         let shrunk = seen.iter().rfind(|(version, it)| self.batches.get(version) != Some(it));
+        if let Some((_, (since, _))) = shrunk.filter(|it| *it.0 > self.freed) {
+            let left = self.took.0.saturating_sub((view.awake - self.took.1) / 8);
+            let first = seen.range(self.freed.next()..).next().map_or(*since, |it| it.1.0);
+            self.took = (left.max(view.awake - first), view.awake);
+        }
         self.freed = self.freed.max(shrunk.map(|it| *it.0).unwrap_or_default());
 
         let (block, stewards) =
@@ -137,7 +143,7 @@ impl Supervisor {
         let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
         let overdue = self.find_laggards(&mut backlog, view);
         let mode = std::env::var("MODE").unwrap_or_default();
-        backlog.flow = if mode == "base" { Flow::Open } else { self.flow(overdue, view) };
+        backlog.flow = if mode == "base" || mode == "floor" { Flow::Open } else { self.flow(overdue.max(self.took.0 * 2), view) };
         let flow = backlog.flow;
         if mode == "budget" { backlog.flow = Flow::Open; backlog.probes = flow == Flow::Probing; }
         for (&id, victim) in victims.iter() {
