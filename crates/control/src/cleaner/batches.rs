@@ -12,7 +12,6 @@ use tracing::debug;
 use super::crowding::live;
 use super::loss::share_at_risk;
 use super::marks::{Marks, Outlook};
-use super::supervision::Flow;
 use super::victims::{Candidate, MAX_VICTIMS, Selection, candidates};
 use super::{Cleaner, Clearer, DENSE, STALE};
 use crate::clock::Awake;
@@ -125,7 +124,7 @@ impl Cleaner {
         // Nothing is freed while a steward is gone, and puts need the room that relocations would take meanwhile.
         let is_stopped = !view.state.victims.is_empty()
             && view.state.holdings().any(|(steward, _)| !reports.is_fresh(steward, view.awake));
-        let needed = (repair || marks.free < marks.low || self.supervisor.backlog.probes) && !is_stopped;
+        let needed = (repair || marks.free < marks.low) && !is_stopped;
         if !(needed && self.may_queue(supply, view) && self.due(view, totals, repair)) {
             steps.extend(self.hasten(supply, view));
             return steps.extend(self.survey(false, view, totals));
@@ -156,9 +155,6 @@ impl Cleaner {
             selection.pick_for_space(&all, marks.batch, budget, dense);
         } else if informed {
             selection.pick_for_space(&all, lack.min(self.meter.gain), budget, dense);
-        }
-        if backlog.probes && informed && selection.len() == 0 {
-            selection.pick_for_space(&all, 0.01, marks.budget.min(1.0), dense);
         }
         let (for_puts, moved_for_puts) = (selection.prompt_gain.max(0.0), selection.live);
         let urgent = Clearer::urgent_floor(supply, view).filter(|_| self.clearer.waits);
@@ -290,10 +286,8 @@ impl Cleaner {
             self.supervisor.backlog.most_are_idle
                 && view.awake - self.planned.at >= LEAST_PAUSE
                 && self.spare(supply, view) > 0
-                && (std::env::var("MODE").unwrap_or_default() != "floor" || supply.free > supply.kept + self.owed())
         };
         victims < MAX_VICTIMS
-            && self.supervisor.backlog.flow != Flow::Blocked
             && !view.state.is_forfeiting()
             && (!self.is_careful()
                 || victims == 0 && survey.is_none()

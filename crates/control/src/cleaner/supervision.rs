@@ -39,19 +39,6 @@ pub(super) struct Backlog {
     pub laggards: BTreeSet<Incarnation>,
     /// No more than half of the stewards owe any victim.
     pub most_are_idle: bool,
-    pub flow: Flow,
-    pub probes: bool,
-}
-
-/// A steward that counts new shards owes every victim, so more would only take the room that puts need.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Flow {
-    #[default]
-    Open,
-    /// Nothing has been freed of an overdue batch or of any later one.
-    Blocked,
-    /// It is time to try one more victim, which the laggards may let go of. That is ever rarer.
-    Probing,
 }
 
 impl Backlog {
@@ -65,11 +52,8 @@ impl Backlog {
 #[derive(Debug, Default)]
 pub(super) struct Supervisor {
     pub backlog: Backlog,
-    /// When each batch in the queue was first seen, and how many victims it has left.
-    batches: BTreeMap<MapVersion, (Awake, usize)>,
-    /// The newest batch of which a victim has left the queue.
-    freed: MapVersion,
-    took: (Duration, Awake),
+    /// When each batch in the queue was first seen.
+    batches: BTreeMap<MapVersion, Awake>,
     /// What has been queued and not moved, by the stewards' counts, and their count when that was last taken off.
     unmoved_bytes: (u64, u64),
     /// The oldest victim's batch, its debtors, and their steps.
@@ -101,7 +85,7 @@ impl Supervisor {
         let (stewards, mut ages) = (view.state.holdings().count(), BTreeMap::new());
         // For so long have most stewards owed something. That is the doing of the links or of a failover, and not theirs.
         let usual = all.into_iter().find_map(|victim| {
-            let age = view.awake - self.batches[&victim.queued].0;
+            let age = view.awake - self.batches[&victim.queued];
             victim.debtors().for_each(|id| _ = ages.entry(id).or_insert(age));
             (2 * ages.len() > stewards).then_some(age)
         });
@@ -112,40 +96,16 @@ impl Supervisor {
         overdue
     }
 
-    fn flow(&self, overdue: Duration, view: View) -> Flow {
-        let whole = self.batches.range(self.freed.next()..);
-        let mut ages = whole.map(|(_, (since, _))| view.awake - *since);
-        let oldest = ages.next().unwrap_or_default();
-        match oldest.checked_sub(overdue) {
-            None => Flow::Open,
-            Some(blocked) if ages.next_back().unwrap_or(oldest) < blocked / 2 => Flow::Blocked,
-            Some(_) => Flow::Probing,
-        }
-    }
-
     /// Sums up the queue, which is short beside the pool.
     pub fn follow(&mut self, view: View, totals: &Counters) {
         let (victims, seen) = (&view.state.victims, std::mem::take(&mut self.batches));
-        for Victim { queued, .. } in victims.values() {
-            let since = seen.get(queued).map_or(view.awake, |it| it.0);
-            self.batches.entry(*queued).or_insert((since, 0)).1 += 1;
-        }
-        let shrunk = seen.iter().rfind(|(version, it)| self.batches.get(version) != Some(it));
-        if let Some((_, (since, _))) = shrunk.filter(|it| *it.0 > self.freed) {
-            let left = self.took.0.saturating_sub((view.awake - self.took.1) / 8);
-            let first = seen.range(self.freed.next()..).next().map_or(*since, |it| it.1.0);
-            self.took = (left.max(view.awake - first), view.awake);
-        }
-        self.freed = self.freed.max(shrunk.map(|it| *it.0).unwrap_or_default());
+        let since = |version| (version, seen.get(&version).copied().unwrap_or(view.awake));
+        self.batches = victims.values().map(|victim| since(victim.queued)).collect();
 
         let (block, stewards) =
             (f64::from(view.map.settings.segment_bytes), view.state.holdings().count());
         let (mut backlog, mut new_bytes) = (Backlog::default(), 0);
         let overdue = self.find_laggards(&mut backlog, view);
-        let mode = std::env::var("MODE").unwrap_or_default();
-        backlog.flow = if mode == "base" || mode == "floor" { Flow::Open } else { self.flow(overdue.max(self.took.0 * 2), view) };
-        let flow = backlog.flow;
-        if mode == "budget" { backlog.flow = Flow::Open; backlog.probes = flow == Flow::Probing; }
         for (&id, victim) in victims.iter() {
             let mover = view.stock.found().and_then(|found| found.mover(id));
             let mover_owes = mover.is_none_or(|mover| victim.is_owed_by(mover));
@@ -155,9 +115,9 @@ impl Supervisor {
             backlog.unmoved += live * share;
             let is_new = !seen.contains_key(&victim.queued);
             new_bytes += if is_new { u64::from(victim.live_bytes) } else { 0 };
-            if view.awake - self.batches[&victim.queued].0 > overdue {
+            if view.awake - self.batches[&victim.queued] > overdue {
                 backlog.parked.insert(id);
-                if mode != "budget" || victim.queued <= self.freed { continue; }
+                continue;
             }
             // One that a ledger has yet to read is only retained.
             let row = view.map.segment(id).filter(|_| view.state.topic_of(id).is_none());

@@ -6,7 +6,7 @@ use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_map::{Extent, SegmentState};
 
 use super::marks::Marks;
-use super::supervision::{Backlog, Flow};
+use super::supervision::Backlog;
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, State};
 use crate::stock::Findings;
@@ -163,8 +163,7 @@ impl<'a> Selection<'a> {
 
     /// Adds a victim, unless that would take the live bytes over `budget`.
     fn offer(&mut self, candidate: &Candidate, budget: f64) {
-        let may_move = self.backlog.flow == Flow::Open || self.live == 0.0;
-        let fits = candidate.is_dead() || may_move && self.live + candidate.live <= budget;
+        let fits = candidate.is_dead() || self.live + candidate.live <= budget;
         let picked = (candidate.born, candidate.live);
         if fits && !self.is_full() && self.victims.insert(candidate.id, picked).is_none() {
             self.live += candidate.live;

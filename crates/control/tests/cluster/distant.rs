@@ -53,28 +53,3 @@ fn no_put_lacks_room_beside_a_slow_steward_when_a_node_and_a_server_die() {
     assert_eq!(shortage(&mut cluster, ms(20_000)), Duration::ZERO);
     assert_eq!(cluster.status().under_replicated, 0);
 }
-
-/// It owes every victim meanwhile, so others that are queued in their place would only use up the room.
-#[test]
-fn the_queue_waits_for_an_heir_that_counts_for_a_long_time() {
-    let mut cluster = mixed();
-    cluster.nodes[0].is_distant(ms(200), ms(8000));
-    let (shard, heir) = (ShardId(1), cluster.nodes[0].id.unwrap());
-    let row = cluster.map().shards[shard.index()].clone();
-    assert_ne!(row.placement.steward, heir);
-    let placement = Placement { steward: heir, ..row.placement };
-    let giver = cluster.nodes.iter_mut().find(|it| it.id == Some(row.placement.steward));
-    giver.unwrap().receive(ToNode::Advice(vec![Advice { shard, epoch: row.epoch, placement }]));
-    println!("RES heir {:?} {:?}", shortage(&mut cluster, ms(20_000)), cluster.map().globals.cleaning.withdrawn);
-}
-fn trial(name: &str, f: impl Fn(&mut Cluster)) {
-    let mut cluster = mixed();
-    f(&mut cluster);
-    let a = shortage(&mut cluster, ms(20_000));
-    (cluster.nodes[10].running, cluster.world.servers[1].answers) = (false, false);
-    println!("RES {name} {a:?} {:?} {:?} short {}", shortage(&mut cluster, ms(20_000)), cluster.map().globals.cleaning.withdrawn, cluster.status().under_replicated);
-}
-#[test] fn t_slow25() { trial("slow25", |c| c.nodes[0].relocates(PUTS / 30.0)); }
-#[test] fn t_lag1() { trial("lag1", |c| (0..4).for_each(|n| c.nodes[n].is_distant(ms(900 + 100 * n as u64), ms(1500)))); }
-#[test] fn t_lag2() { trial("lag2", |c| (0..4).for_each(|n| c.nodes[n].is_distant(ms(1700 + 200 * n as u64), ms(2500)))); }
-#[test] fn t_count() { trial("count", |c| c.nodes.iter_mut().enumerate().for_each(|(n, it)| it.is_distant(ms(200), ms(if n % 5 == 0 { 5000 } else { 1500 })))); }

@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use crate::model::recording::Recording;
 use crate::model::traffic::{Hosts, HotSet, Spell};
 use crate::model::{Cluster, Node, Shape, ms};
+use crate::operators::ask;
 
 const TABLE: u64 = 2048 * 4 * hotshard_map::INDEX_BYTES_PER_KEY;
 
@@ -730,14 +731,13 @@ fn a_drain_gives_the_emptiest_node_no_more_to_read_than_the_others() {
     cluster.nodes.push(Node::new(10, u64::MAX));
     cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
     cluster.run(ms(4000));
-    let owned = |cluster: &mut Cluster, nth: usize| cluster.status().node_list[nth].shards_owned;
+    let owned = |cluster: &mut Cluster, nth: usize| {
+        let id = cluster.nodes[nth].id;
+        cluster.map().shards.iter().filter(|row| Some(row.placement.steward) == id).count()
+    };
     let (before, leaver) = (owned(&mut cluster, 10), cluster.nodes[0].id.unwrap());
-    assert!(
-        crate::operators::ask(&mut cluster, hotshard_control::Request::DrainNode(leaver)).is_ok()
-    );
-    cluster.run(ms(5000));
-    println!("{:?}", Vec::from_iter((0..11).map(|it| owned(&mut cluster, it))));
-    assert!(owned(&mut cluster, 0) < 10);
+    assert!(ask(&mut cluster, Request::DrainNode(leaver)).is_ok());
+    cluster.within(ms(5000), |c| owned(c, 0) == 0);
     assert_eq!(owned(&mut cluster, 10), before);
 }
 

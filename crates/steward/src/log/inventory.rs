@@ -633,7 +633,7 @@ mod tests {
         }
         inventory.set_victims(vec![SegmentId(0)]);
         inventory.fit(0, 1 << 20);
-        inventory.fit(inventory.bytes() + 20 * inventory.sums.listed, 1 << 20);
+        inventory.fit(inventory.bytes() + 120 * inventory.sums.listed, 1 << 20);
         inventory.set_victims(vec![SegmentId(3)]);
         inventory.begin_relisting();
         assert_eq!(take(&mut inventory, 3), None);

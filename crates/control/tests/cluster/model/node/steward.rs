@@ -233,7 +233,6 @@ impl Steward {
             return self.survey(map, world);
         };
         if let Some(wait) = pass.wait.checked_sub(STEP) {
-            self.counters.pages_walked += u64::from(wait > self.waits.0);
             self.pass = Some(Pass { wait, ..pass });
             return None;
         }
