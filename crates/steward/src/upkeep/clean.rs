@@ -228,7 +228,9 @@ impl Cleaner {
         let is_exact = aim == Aim::Forfeit
             || is_new && (cleaning.is_exact || ctx.map.globals.space == Space::Full);
         let (held, own) = (inventory.live_bytes(), shards.all().map(|it| it.census.live).sum());
+        static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_OLD").is_ok_and(|it| it == "1"));
         let walks = is_exact && held != own
+            || *OLD && (!unlisted.is_empty() || held.abs_diff(own) > held / SURPLUS_SHARE)
             || own > held + held / SURPLUS_SHARE
             || unlisted.iter().any(|id| self.victims.is_taken(*id))
                 && upheld(Rule::WalkForUnlisted)
