@@ -6,7 +6,7 @@ row='def r: (. // -1) * 100 | round / 100; .runs[] | "\(.rate/1e6)M done \(.comp
 b() { echo "# old=$1 $2"; X_OLD=$1 timeout 60 $H bench "${@:2}" --even-memory --warm-up 1 --json 2>/tmp/err | jq -r "$row" | grep . || tail -2 /tmp/err; }
 T="tw.toml --nodes 10 --memory-servers 10 --keys ${K:-24M} --node-memory 150MB --rate ${R:-1.5M} --duration 12 --kill-at 3 --ageing 2"
 Y='ycsb-a --nodes 10 --memory-servers 3 --cores 24 --keys 4M --rates 1M,1M --duration 3 --ageing 1'
-F='auction --nodes 40 --memory-servers 12 --keys 20M --rate 5M --duration 8 --ageing 3 --tight-deadline --kill-at 2'
+F='auction --nodes 40 --memory-servers 12 --keys 20M --rate 4M --duration 8 --ageing 3 --tight-deadline --kill-at 2'
 case $n in
 1|2|3) for o in 1 0; do b $o $T; done; for o in 1 0; do b $o $Y; done;;
 4) for o in 0 1; do b $o $F; done;;
