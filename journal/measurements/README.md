@@ -35,6 +35,7 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [seeds-and-excuses](seeds-and-excuses.md) | 2027-01-08 | Which seeds still fail, and where the simulator excuses more than the promises allow. |
 | [a-billion-keys](a-billion-keys.md) | 2027-01-08 | A miss of the target rate on 73 machines, against Valkey Cluster, and five faults that only a network showed. |
 | [following-the-manual](following-the-manual.md) | 2027-01-08 | Whether each recipe works as written, and whether the scripts of old bugs still hold. |
+| [following-the-manual-0.6.0](following-the-manual-0.6.0.md) | 2027-01-10 | Where a reader who knows only Redis trips over the manual of 0.6.0, and which tests now read the README. |
 | [operations-and-load](operations-and-load.md) | 2027-01-08 | Every operation beside Valkey, and the rate of one `load`. Partly replaced by [loads-that-announce-their-size](../design/tables/loads-that-announce-their-size.md). |
 | [promise-check-money](promise-check-money.md) | 2027-01-08 | Whether spends, caps, expiry and the feed agree with the clients' record through faults. |
 | [cleaning-for-minutes](cleaning-for-minutes.md) | 2027-01-08 | What cleaning costs in the steady state, and whether anything builds up. |
