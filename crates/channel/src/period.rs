@@ -45,6 +45,8 @@ pub struct Period {
     /// The means of recent rounds.
     links: f32,
     keys: f32,
+    /// The part of those keys that a backlog or a late round explains. It says nothing of how full the period makes frames.
+    surplus: f32,
     /// The last round with lookups had a job of several keys.
     pub has_batches: bool,
     /// The links and the members for each memory server that the ceiling allows for. A round reads one side and a circle.
@@ -84,12 +86,19 @@ impl Period {
         self.set(self.length);
     }
 
+    /// Takes note that the same round has `begun` so many of its keys, this long after the last one.
+    pub fn note_begun(&mut self, begun: usize, keys: usize, gap: Duration) {
+        let on_time = begun as f32 * self.length.div_duration_f32(gap).min(1.0);
+        self.surplus += (keys as f32 - on_time - self.surplus) * LATEST;
+    }
+
     /// Takes in the load on the busier end of one link, as a share of its time.
     pub fn note_load(&mut self, load: f32) {
         let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
         let fullest = if load < OVERLOAD.0 { 1.0 } else { OVERLOAD.1 };
-        let lacking = if self.fullness() < fullest { lacking } else { lacking.min(-IDLE.0) };
+        let is_full = self.fullness(self.keys - self.surplus) >= fullest;
+        let lacking = if is_full { lacking.min(-IDLE.0) } else { lacking };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
 
@@ -100,7 +109,8 @@ impl Period {
 
     fn set(&mut self, length: Duration) {
         if !self.is_fixed {
-            let emptiness = if self.has_batches { (1.0 - self.fullness()).max(0.0) } else { 0.0 };
+            let emptiness =
+                if self.has_batches { (1.0 - self.fullness(self.keys)).max(0.0) } else { 0.0 };
             let floor = least(self.links) + FOR_EMPTY_FRAMES.mul_f32(emptiness);
             let links = self.links.max(self.usual_links);
             let ceiling =
@@ -109,8 +119,8 @@ impl Period {
         }
     }
 
-    fn fullness(&self) -> f32 {
-        self.keys / (FULL * self.links.max(1.0))
+    fn fullness(&self, keys: f32) -> f32 {
+        keys / (FULL * self.links.max(1.0))
     }
 
     /// Whether both ends could take more frames than rounds need. If those fill their time, this ends.

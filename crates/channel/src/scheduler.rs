@@ -200,11 +200,14 @@ impl Scheduler {
         self.period.get() * 3 / 4
     }
 
+    /// Takes note that a round has `begun` so many of the `keys` that waited. This comes before [`Self::round_began`].
+    pub fn keys_began(&mut self, begun: usize, keys: usize, now: Moment) {
+        self.period.note_begun(begun, keys, now - self.last_round);
+    }
+
     /// Takes note of a round that uses this many links for this many new keys.
     pub fn round_began(&mut self, links: usize, keys: usize, now: Moment) {
-        // A late round has more keys, which says nothing of how full the period makes frames.
-        let on_time = self.period.get().div_duration_f32(now - self.last_round).min(1.0);
-        self.period.note_round(links, (keys as f32 * on_time) as usize);
+        self.period.note_round(links, keys);
         self.last_round = now;
     }
 
@@ -446,19 +449,22 @@ mod tests {
 
     /// Writes gather by the period, so one that fell in an overload would add frames to it.
     #[test]
-    fn rounds_that_are_late_do_not_shorten_the_period() {
-        let period = |late: u64| {
+    fn neither_late_rounds_nor_a_backlog_shorten_the_period() {
+        let period = |(late, backlog): (u64, usize)| {
             let (mut scheduler, mut now) = (Scheduler::default(), 0);
             scheduler.set_cluster_size(40, 12);
             for _ in 0..1000 {
                 let gap = late.max(scheduler.period.get().as_micros() as u64);
                 now += gap;
-                scheduler.round_began(7, gap as usize / 4, at(now));
+                let begun = gap as usize / 4;
+                scheduler.keys_began(begun, begun + backlog, at(now));
+                scheduler.round_began(7, begun + backlog, at(now));
                 scheduler.period.note_load(0.95);
             }
             scheduler.period.get().as_micros()
         };
-        assert!([0, 8000].map(period).iter().all(|it| (1650..1850).contains(it)));
+        let periods = [(0, 0), (8000, 0), (0, 20_000)].map(period);
+        assert!(periods.iter().all(|it| (1650..1850).contains(it)), "{periods:?}");
     }
 
     #[test]

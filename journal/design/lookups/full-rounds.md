@@ -12,7 +12,10 @@ The two pulled against each other. The fall of the period was all that let a bac
 ## The rule
 
 **A round begins when the period has passed, or as soon as it is full.** A line that the window stopped counts as not full, since it would otherwise get a small round for each answer.
-The period then bounds no rate, and need not fall for a backlog. So fullness counts only the keys that a round on time would have begun.
+The period then bounds no rate, and need not fall for a backlog. So load lengthens it until the keys that a round on time would have begun fill its frames.
+
+The first version also went by those keys for the 200 µs that nearly empty frames add. So a caller with one large batch now and then passed for one with empty frames, and every light load's timing shifted.
+`kept_segments_make_way_for_the_replica_that_a_large_table_lacks` then reached its path in 3 of 100 runs, where it needs 4. The trials below are of that version, which differs only near the least period.
 
 In the simulator, one bidder with a period of 5 ms was offered 600,000 keys a second, with 200 ms for each auction. It refused 9,115 of 56,683 auctions before, and the rest had a p50 of 42 ms. Now it sheds none, with a p50 of 14.
 That is `a_long_period_does_not_bound_a_bidders_rate`. Separate machines were not tried.
