@@ -5,6 +5,8 @@ image: ""
 imagePullSecrets: []
 # The name of a Secret with the keys `secret` and `redis-password`.
 secretName: hotshard
+# The name of a Secret with the key `secret`, which guards the commands that can destroy data. Only coordinators get it.
+adminSecretName: hotshard-admin
 # The label of a pod that names its rack, such as topology.kubernetes.io/zone.
 rackLabel: ""
 

@@ -63,8 +63,12 @@ def update(c, control):
         return connection
 
     kubectl("create", "secret", "generic", "hotshard", f"--from-literal=secret={SECRET}", f"--from-literal=redis-password={SECRET}")
+    kubectl("create", "secret", "generic", "hotshard-admin", f"--from-literal=secret=admin-{SECRET}")
     helm("install", "ads", chart, "--values=-")
     kubelet.run_until(is_as_at_first, "the cluster did not form")
+    accepted = subprocess.run([rig.HOTSHARD, "accept-loss", "--coordinators", c.list], capture_output=True, text=True, check=False)
+    if "admin secret" not in accepted.stderr:
+        return True, f"a bidder's secret was enough to accept a loss: {accepted.stderr}"
     redis().surely((("SET", key, VALUE) for key in KEYS), 120)
     for change, role, mark, pods in [
         ("image=newer", "memory-server", "newer", 2),

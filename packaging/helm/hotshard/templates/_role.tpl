@@ -89,12 +89,19 @@ spec:
             failureThreshold: 1
           volumeMounts:
             - {name: secret, mountPath: /etc/hotshard, readOnly: true}
+            {{- if eq .role "coordinator" }}
+            - {name: admin-secret, mountPath: /etc/admin, readOnly: true}
+            {{- end }}
             {{- if .values.storage }}
             - {name: data, mountPath: /var/lib/hotshard}
             {{- end }}
       volumes:
         - name: secret
           secret: {secretName: {{ .root.Values.secretName }}, defaultMode: 0440}
+        {{- if eq .role "coordinator" }}
+        - name: admin-secret
+          secret: {secretName: {{ .root.Values.adminSecretName }}, defaultMode: 0440}
+        {{- end }}
   {{- if .values.storage }}
   volumeClaimTemplates:
     - metadata: {name: data}

@@ -7,6 +7,7 @@
 
 {{- $pool := include "hotshard.addresses" (list . "memory-server" $v.memoryServers.replicas 7200) }}
 {{- $args = list $coordinators $data "--id=$(POD_INDEX)" (print "--memory-servers=" $pool) (print "--nodes=" $v.nodes.replicas) }}
+{{- $args = append $args "--admin-secret-file=/etc/admin/secret" }}
 {{- range $v.ledgers.prefixes }}{{ $args = append $args (print "--ledger-prefix=" .) }}{{ end }}
 {{- if $v.ledgers.prefixes }}{{ $args = append $args (print "--ledgers=" $v.ledgers.replicas) }}{{ end }}
 {{- include "hotshard.role" (dict "root" . "role" "coordinator" "port" 7100 "values" $v.coordinators "args" $args) }}
