@@ -125,7 +125,10 @@ impl State {
         let supply = self.supply();
         let room = supply.free.saturating_sub(supply.reserve) * u64::from(settings.segment_bytes);
         if servers < wanted {
-            Some(format!("waiting for memory servers: {servers} of {wanted} are up"))
+            let is_up = |at| self.map.servers.values().any(|it| usable(it) && it.address == at);
+            let missing = self.roster.watched().find(|at| !is_up(at.as_str()));
+            let first = missing.map(|at| format!(", and {at} is not")).unwrap_or_default();
+            Some(format!("waiting for memory servers: {servers} of {wanted} are up{first}"))
         } else if nodes < self.first_nodes.max(1) as usize {
             Some(format!("waiting for nodes: {nodes} of {} have joined", self.first_nodes))
         } else if tables >= room {

@@ -41,7 +41,9 @@ fn forming_waits_for_every_server_and_says_so() {
     let mut cluster = Cluster::new(&Shape::default());
     cluster.world.servers[2].answers = false;
     cluster.run(ms(3000));
-    assert_eq!(cluster.status().problems, ["waiting for memory servers: 2 of 3 are up"]);
+    let missing = &cluster.world.servers[2].address;
+    let problem = format!("waiting for memory servers: 2 of 3 are up, and {missing} is not");
+    assert_eq!(cluster.status().problems, [problem]);
     cluster.world.servers[2].answers = true;
     cluster.within(ms(500), |c| c.status().healthy);
 }
