@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use crate::model::recording::Recording;
 use crate::model::traffic::{Hosts, HotSet, Spell};
 use crate::model::{Cluster, Node, Shape, ms};
+use crate::operators::ask;
 
 const TABLE: u64 = 2048 * 4 * hotshard_map::INDEX_BYTES_PER_KEY;
 
@@ -721,6 +722,23 @@ fn a_new_node_gets_its_share_no_faster_than_it_reads_the_tables() {
     };
     let owned = [true, false].map(&mut owned_after);
     assert!((32..=40).contains(&owned[0]) && (80..=100).contains(&owned[1]), "{owned:?}");
+}
+
+#[test]
+fn a_drain_gives_the_emptiest_node_no_more_to_read_than_the_others() {
+    let shape = Shape { buckets: 8 << 12, segments_per_server: 2000, ..shape() };
+    let mut cluster = loaded(&shape, 1e6);
+    cluster.nodes.push(Node::new(10, u64::MAX));
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
+    cluster.run(ms(4000));
+    let owned = |cluster: &mut Cluster, nth: usize| {
+        let id = cluster.nodes[nth].id;
+        cluster.map().shards.iter().filter(|row| Some(row.placement.steward) == id).count()
+    };
+    let (before, leaver) = (owned(&mut cluster, 10), cluster.nodes[0].id.unwrap());
+    assert!(ask(&mut cluster, Request::DrainNode(leaver)).is_ok());
+    cluster.within(ms(5000), |c| owned(c, 0) == 0);
+    assert_eq!(owned(&mut cluster, 10), before);
 }
 
 #[test]
