@@ -52,6 +52,7 @@ pub struct Period {
     sharers: f32,
     /// It is no shorter than this.
     floor: Duration,
+    pub backlog: Duration,
 }
 
 impl Period {
@@ -89,7 +90,7 @@ impl Period {
         let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
         let fullest = if load < OVERLOAD.0 { 1.0 } else { OVERLOAD.1 };
-        let lacking = if self.fullness() < fullest { lacking } else { lacking.min(-IDLE.0) };
+        let lacking = if self.fullness() < fullest || self.length < self.free() { lacking } else { lacking.min(-IDLE.0) };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }
 
@@ -105,8 +106,12 @@ impl Period {
             let links = self.links.max(self.usual_links);
             let ceiling =
                 least(links) * CEILING.0 + CEILING.1 * (links * self.sharers).round() as u32;
-            self.length = length.max(floor).min(ceiling).max(self.floor).min(LONGEST_PERIOD);
+            self.length = length.max(floor).min(ceiling.max(self.free())).max(self.floor).min(LONGEST_PERIOD);
         }
+    }
+
+    fn free(&self) -> Duration {
+        (self.backlog / 4).min(hotshard_wire::trial::micros(b'b').unwrap_or_default())
     }
 
     fn fullness(&self) -> f32 {

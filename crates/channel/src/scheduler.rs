@@ -200,7 +200,8 @@ impl Scheduler {
 
     /// Takes note of a round that uses this many links for this many new keys.
     pub fn round_began(&mut self, links: usize, keys: usize, now: Moment) {
-        self.period.note_round(links, keys);
+        let on_time = if hotshard_wire::trial::on(b'a') { self.period.get().div_duration_f32(now - self.last_round).min(1.0) } else { 1.0 };
+        self.period.note_round(links, (keys as f32 * on_time) as usize);
         self.last_round = now;
     }
 
@@ -272,7 +273,7 @@ impl Scheduler {
         let longer = pace.clamp(GIVING_WAY.0, GIVING_WAY.0 * GIVING_WAY.1);
         let nanos = pace.as_nanos() as u64 * self.most_links as u64 / FRAMES_FOR_WRITES;
         let for_frames = nanos * longer.as_micros() as u64 / GIVING_WAY.0.as_micros() as u64;
-        (pace * WAIT.0).min(WAIT.1).max(Duration::from_nanos(for_frames)).min(UPDATE)
+        (pace * WAIT.0).min(WAIT.1).max(Duration::from_nanos(for_frames)).min(hotshard_wire::trial::micros(b'g').filter(|_| pace > Duration::from_millis(3)).unwrap_or(UPDATE))
     }
 
     /// When the reads that lookups wait for must leave: once no steward owes an answer to a round
@@ -289,7 +290,7 @@ impl Scheduler {
     /// When the steward may next work on its writes and send to the pool. That waits no longer than
     /// `most`.
     pub fn pool_round_due(&self, most: Duration, now: Moment) -> Moment {
-        self.last_pool_round + self.gathering(now).min(most).min(LONGEST_PERIOD)
+        self.last_pool_round + self.gathering(now).min(most).min(LONGEST_PERIOD * hotshard_wire::trial::or(b'p', 1))
     }
 
     /// Returns when the one before began.

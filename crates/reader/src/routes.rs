@@ -126,7 +126,7 @@ impl Routes {
         let is_chosen = seats.is_some_and(|(own, seat)| match self.route {
             // Its own index saves a round trip, which counts while there is little else to do.
             Route::Auto if own == seat && self.keys_for_round < KEYS_FOR_FRAME => true,
-            Route::Auto => turn(own, seat) < self.share,
+            Route::Auto => turn(own, seat) < self.share && !hotshard_wire::trial::on(b'o'),
             route => route == Route::Owner,
         });
         let steward = Steward { lease: host.lease(id), is_there: seats.is_some(), is_chosen };

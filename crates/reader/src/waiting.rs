@@ -50,6 +50,8 @@ pub(crate) struct Line {
     blocked: (Moment, Moment),
     /// The keys that such a round has lately begun, and the seconds since the one before.
     drain: (f32, f32),
+    /// The keys that fill a round, unless the window stopped the last one.
+    pub full: Option<usize>,
 }
 
 impl Line {
@@ -80,8 +82,18 @@ impl Line {
             // The first batch shows a wait only once it is over, so going by that would make refusals come in waves.
             return self.keys as f32 * self.drain.1 > limit.as_secs_f32() * self.drain.0;
         }
+        self.waited(now) > limit
+    }
+
+    /// For how long its first batch has waited, if the last round left any.
+    #[inline]
+    pub fn waited(&self, now: Moment) -> Duration {
         let came = self.first.map(|(_, came)| came).or(self.batches.front().map(|it| it.came));
-        self.is_blocked && now - came.unwrap_or(now) > limit
+        now - came.filter(|_| self.is_blocked).unwrap_or(now)
+    }
+
+    fn fills_round(&self) -> bool {
+        self.full.is_some_and(|full| self.keys >= full)
     }
 
     #[inline]
@@ -165,7 +177,7 @@ impl Waiting {
         yields: bool,
     ) -> [(&mut Line, usize, usize); 2] {
         let window = if self.is_held_back { 0 } else { window };
-        let most = ROUND.0 / if yields { ROUND.1 } else { 1 };
+        let most = hotshard_wire::trial::or(b'r', ROUND.0 as u32) as usize / if yields { ROUND.1 } else { 1 };
         let slice = if now < self.sliced_until { most / SLICE.1 } else { most };
         [(&mut self.shallow, most, window), (&mut self.deep, slice, window / 2)]
     }
@@ -174,6 +186,12 @@ impl Waiting {
     pub fn can_start(&self, bytes: usize, window: usize) -> bool {
         let window = if self.is_held_back { 0 } else { window };
         self.shallow.len() > 0 && bytes < window || self.deep.len() > 0 && bytes < window / 2
+    }
+
+    /// Whether a round would take as many keys as it may.
+    pub fn fill_round(&self, bytes: usize, window: usize) -> bool {
+        let window = if self.is_held_back { 0 } else { window };
+        self.shallow.fills_round() && bytes < window || self.deep.fills_round() && bytes < window / 2
     }
 
     pub fn len(&self) -> usize {
