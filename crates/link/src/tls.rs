@@ -42,7 +42,7 @@ pub(crate) fn prepare() {
 
 fn configs() -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Box<dyn std::error::Error>> {
     let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        cipher_suites: vec![if std::env::var_os("RING").is_some() { rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256 } else { cipher_suite::TLS13_AES_128_GCM_SHA256 }],
         kx_groups: vec![kx_group::X25519],
         ..default_provider()
     });
