@@ -202,6 +202,7 @@ impl Scheduler {
     pub fn round_began(&mut self, links: usize, keys: usize, now: Moment) {
         // A late round has more keys, which says nothing of how full the period makes frames.
         let on_time = self.period.get().div_duration_f32(now - self.last_round).min(1.0);
+        let on_time = if hotshard_wire::trial::on(b'x') { 1.0 } else { on_time };
         self.period.note_round(links, (keys as f32 * on_time) as usize);
         self.last_round = now;
     }
