@@ -97,7 +97,7 @@ impl Period {
         let wanted = IDLE.0 + IDLE.1.div_duration_f32(self.length.max(LEAST.0));
         let lacking = wanted - (1.0 - load.min(1.0));
         let fullest = if load < OVERLOAD.0 { 1.0 } else { OVERLOAD.1 };
-        let is_full = self.fullness(self.keys - self.surplus) >= fullest;
+        let is_full = self.fullness(self.keys - if hotshard_wire::trial::on(b'x') { 0.0 } else { self.surplus }) >= fullest;
         let lacking = if is_full { lacking.min(-IDLE.0) } else { lacking };
         self.set(self.length.mul_f32(1.0 + lacking * GAIN));
     }

@@ -39,7 +39,7 @@ impl CatchingUp {
     #[inline]
     pub fn turned(&mut self, began: Moment, ended: Moment) {
         self.was_idle = self.was_idle.min(ended);
-        self.next_turn = ended + (ended - began).min(LONGEST);
+        self.next_turn = ended + (ended - began).min(hotshard_wire::trial::micros(b'c').unwrap_or(LONGEST));
     }
 }
 

@@ -94,10 +94,11 @@ impl Origin {
     /// In an overload of lookups, live writes are refused too. They would otherwise take all of the node's time.
     #[inline]
     fn sheds_write(&mut self) -> bool {
-        if self.excess.0 <= SHEDDING.1 || self.writes < FEW {
+        let spared = hotshard_wire::trial::or(b'e', (SHEDDING.1 * 100.0) as u32) as f32 / 100.0;
+        if self.excess.0 <= spared || self.writes < FEW {
             return false;
         }
-        self.owed_refusals += (self.excess.0 - SHEDDING.1) / (1.0 - SHEDDING.1);
+        self.owed_refusals += (self.excess.0 - spared) / (1.0 - spared);
         let sheds = self.owed_refusals >= 1.0;
         self.owed_refusals -= f32::from(sheds);
         sheds
