@@ -4,7 +4,8 @@
 //! writes come at their own pace, so holding them back makes their number grow.
 //!
 //! That cannot be seen while a server leaves a caller's writes in its socket, since the fixed number is
-//! then the server's own. Such a caller is judged by the [`Pace`] that it had before.
+//! then the server's own. Such a caller is judged by the [`Pace`] that it had before. If it has had none,
+//! the server reads on to the end of what it has sent, and lets the flow [watch](Flow::watch) that grow.
 
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 const MEMORY: Duration = Duration::from_secs(30);
 /// How many times its pace a live caller may have, since a surge may be why it is kept waiting.
 const SURGE: f64 = 4.0;
+/// A backlog grows by itself if it has risen this often, each time by more than the server has in flight.
+const RISES: u32 = 4;
 
 /// How fast a caller makes live writes while its server keeps up with it.
 #[derive(Debug, Default)]
@@ -76,6 +79,19 @@ impl Pace {
     }
 }
 
+/// A backlog that the server sees to its end.
+#[derive(Clone, Copy, Debug)]
+struct Watch {
+    /// When it began, with the caller's bytes that had been sent and taken by then, and its writes since.
+    since: Moment,
+    sent: u64,
+    taken: u64,
+    writes: u64,
+    /// The bytes that waited at its last rise, and when that was.
+    mark: (u64, Moment),
+    rises: u32,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 enum Verdict {
     #[default]
@@ -99,6 +115,7 @@ enum Verdict {
 pub struct Flow {
     verdict: Verdict,
     pace: Pace,
+    watch: Option<Watch>,
     wrong_verdicts: u32,
     in_flight: u32,
     span_ends: Moment,
@@ -145,6 +162,41 @@ impl Flow {
         self.pace.is_behind = true;
     }
 
+    /// Whether its writes are now taken for bulk work.
+    #[inline]
+    pub fn yields(&self) -> bool {
+        matches!(self.verdict, Verdict::Filling { .. } | Verdict::Bulk { .. })
+    }
+
+    /// Takes note that the caller has `sent` so many bytes in all and has no more, and that the last of them are still
+    /// `waiting` at the server. If those keep growing, the caller has a pace of its own, and so is live.
+    pub fn watch(&mut self, sent: u64, waiting: u64, now: Moment) {
+        let (taken, mark) = (sent - waiting, (waiting, now));
+        let new = Watch { since: now, sent, taken, writes: 0, mark, rises: 0 };
+        let watch = self.watch.get_or_insert(new);
+        let Some(for_write @ 1..) = (taken - watch.taken).checked_div(watch.writes) else { return };
+        // A fixed window moves between the server's backlog and its writes in flight.
+        let slack = for_write * u64::from(self.in_flight.max(MANY));
+        if now >= watch.mark.1 + PERIOD && waiting > watch.mark.0 + slack {
+            (watch.mark, watch.rises) = (mark, watch.rises + 1);
+        }
+        if watch.rises == RISES {
+            let rate = ((sent - watch.sent) / for_write) as f64 / (now - watch.since).as_secs_f64();
+            // A faster one is a bulk job that is still filling its window.
+            if rate * ONSET.1.as_secs_f64() < 1.0 {
+                let rate = rate.max(self.pace.rate);
+                self.pace = Pace { rate, since: now, is_behind: true, ..Pace::default() };
+            }
+            *watch = new;
+        }
+    }
+
+    /// Takes note that the server no longer reads all that the caller sends.
+    #[inline]
+    pub fn lose_sight(&mut self) {
+        self.watch = None;
+    }
+
     /// Whether its writes in flight are fewer than `most`, and than it makes in `time` at its own pace.
     #[inline]
     pub fn is_within(&self, time: Duration, most: u32) -> bool {
@@ -163,6 +215,7 @@ impl Flow {
         }
         (self.in_flight, self.writes) = (self.in_flight + 1, self.writes.saturating_add(1));
         self.peak = self.peak.max(self.in_flight);
+        self.watch.iter_mut().for_each(|watch| watch.writes += 1);
         let is_in_arrears = self.pace.explains_write(now);
         self.verdict = match self.verdict {
             _ if is_in_arrears && self.in_flight >= MANY => Verdict::Live { level: 0, spans: 0 },
@@ -229,6 +282,8 @@ mod tests {
         latency: u64,
         held: usize,
         ends: VecDeque<u64>,
+        /// The writes that a server has taken.
+        taken: usize,
     }
 
     impl Model {
@@ -325,13 +380,21 @@ mod tests {
     }
 
     /// A server that takes 2,048 writes at a time. Runs it while the caller adds `rate` a millisecond to
-    /// its `backlog`, and returns the share of the milliseconds in which writes were held.
+    /// its `backlog`, and returns the share of the milliseconds in which writes were held. It sees the end of
+    /// a backlog of up to 16 MB.
     fn serve(model: &mut Model, millis: u64, rate: usize, backlog: &mut usize) -> f64 {
         let held = (0..millis).filter(|_| {
             *backlog += rate;
             let taken = (2048 - model.held - model.ends.len()).min(*backlog);
             *backlog -= taken;
             let share = model.run(1, 0, |_, _| taken);
+            model.taken += taken;
+            if model.flow.yields() && (1..160_000).contains(backlog) {
+                let [sent, waiting] = [model.taken + *backlog, *backlog].map(|it| 100 * it as u64);
+                model.flow.watch(sent, waiting, Moment(model.now * 1_000_000));
+            } else {
+                model.flow.lose_sight();
+            }
             if *backlog > 0 {
                 model.flow.fall_behind()
             } else {
@@ -375,13 +438,33 @@ mod tests {
         }
     }
 
-    /// A known issue: with no pace, they cannot be told from a pipe.
     #[test]
-    #[should_panic(expected = "still behind")]
     fn live_writes_that_begin_with_a_backlog_catch_up() {
-        let mut backlog = 10_000;
-        serve(&mut model(10), 5000, 40, &mut backlog);
-        assert_eq!(backlog, 0, "still behind");
+        for (rate, mut backlog) in [(40, 10_000), (25, 100_000), (150, 10_000)] {
+            serve(&mut model(10), 5000, rate, &mut backlog);
+            assert_eq!(backlog, 0, "still behind at {rate} a millisecond");
+        }
+    }
+
+    #[test]
+    fn a_window_that_is_wider_than_the_servers_stays_bulk() {
+        // It is filled up at once, when a part of it has ended, or when all of it has.
+        for (window, least) in [(8192, 8192), (100_000, 100_000), (50_000, 40_000), (20_000, 1)] {
+            let (mut model, mut backlog, mut held) = (model(10), 0, 0.0);
+            for _ in 0..20_000 {
+                let open = backlog + model.held + model.ends.len();
+                backlog += if open < least { window - open } else { 0 };
+                held += serve(&mut model, 1, 0, &mut backlog);
+            }
+            assert!(model.flow.pace.rate < 2000.0 && held > 17_000.0, "{window}: {held}");
+        }
+    }
+
+    #[test]
+    fn a_pipe_that_takes_a_while_to_arrive_stays_bulk() {
+        let (mut model, mut backlog) = (model(10), 3000);
+        serve(&mut model, 1000, 500, &mut backlog);
+        assert!(serve(&mut model, 5000, 0, &mut backlog) > 0.99);
     }
 
     #[test]

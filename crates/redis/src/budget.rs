@@ -29,6 +29,8 @@ pub struct Budget {
     held: usize,
     behind_writes: usize,
     pub writes: Writes,
+    /// What connections hold for [looking ahead](crate::lookahead).
+    pub ahead: usize,
     /// What batches have borrowed, beyond what their connections hold.
     pub credit: Arc<Credit>,
     favoured: Option<u32>,

@@ -18,6 +18,7 @@ use crate::input::{Input, MAX_READ};
 use crate::limits::{
     HOARDING, LEAST_SHARE, MAX_PARTING, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK,
 };
+use crate::lookahead::{Lookahead, Sight};
 use crate::replies::{Replies, Reply, Shape};
 use crate::resp::{Encoder, Parsed, Parser};
 use crate::schedule::{Schedule, Spares, Taken};
@@ -50,6 +51,9 @@ pub struct Shared<B> {
 pub struct Connection {
     id: u32,
     stream: Stream,
+    ahead: Lookahead,
+    /// The bytes that have come from the stream.
+    received: u64,
     input: Input,
     parser: Parser,
     session: Session,
@@ -63,6 +67,7 @@ pub struct Connection {
     counted: usize,
     counted_behind_write: usize,
     counted_writes: usize,
+    counted_ahead: usize,
     account: Arc<Account>,
     /// Whether it can do no more until its client reads.
     backed_up: bool,
@@ -99,6 +104,8 @@ impl Connection {
         Self {
             id,
             stream,
+            ahead: Lookahead::default(),
+            received: 0,
             input: Input::default(),
             parser: Parser::default(),
             session: Session::new(id, &shared.facts),
@@ -109,6 +116,7 @@ impl Connection {
             counted: 0,
             counted_behind_write: 0,
             counted_writes: 0,
+            counted_ahead: 0,
             account: Account::new(&shared.budget.credit),
             backed_up: false,
             readable: true,
@@ -168,7 +176,7 @@ impl Connection {
     /// The node has stood still for this long, in or after the turn that began at `since`.
     /// If its host `was_frozen` too, no socket took anything meanwhile.
     pub fn woke(&mut self, pause: Duration, was_frozen: bool, since: Moment, now: Moment) {
-        let unread = self.stream.unread();
+        let unread = self.unread();
         self.readable |= unread > 0;
         // A full socket may have been emptied before the pause was known: by the turn that it came in,
         // or by all until the node had found a freeze.
@@ -185,8 +193,13 @@ impl Connection {
     /// are unread then have come since.
     pub fn expect_resending(&mut self, time: &Range<Moment>, was_frozen: bool) {
         if !matches!(self.stream, Stream::Unix(_)) {
-            self.waiting.expect_resending(time.clone(), !was_frozen && self.stream.unread() > 0);
+            let has_older_bytes = !was_frozen && self.unread() > 0;
+            self.waiting.expect_resending(time.clone(), has_older_bytes);
         }
+    }
+
+    fn unread(&mut self) -> usize {
+        self.ahead.len() + self.stream.unread()
     }
 
     /// The first half of a turn: reads once, and submits the jobs that can start.
@@ -223,11 +236,38 @@ impl Connection {
         if !self.starved && !self.has_room(budget) {
             self.waiting.held(now);
         }
-        if self.waiting.is_behind(now) {
-            self.schedule.fall_behind();
-        } else if self.starved && !self.readable {
-            self.schedule.keep_up();
+        self.follow_pace(budget, now);
+    }
+
+    /// Tells its flow whether the port keeps up with the client, and if not, how much waits.
+    fn follow_pace(&mut self, budget: &mut Budget, now: Moment) {
+        let (is_behind, is_idle) = (self.waiting.is_behind(now), self.is_idle());
+        let flow = self.schedule.flow();
+        if is_behind {
+            flow.fall_behind();
+        } else if is_idle {
+            flow.keep_up();
+            self.ahead.catch_up();
         }
+        let is_wanted = flow.yields() && !(is_idle || self.deaf || self.session.ending);
+        let before = self.ahead.len();
+        let sight = self.ahead.look(is_wanted, budget.ahead, now, |to| self.stream.read(to));
+        let (count, waiting) = (self.ahead.len() - before, self.ahead.len() + self.input.len());
+        self.received += count as u64;
+        match sight {
+            Sight::All => flow.watch(self.received, waiting as u64, now),
+            Sight::Part => {}
+            Sight::None => flow.lose_sight(),
+        }
+        if Backlog::may_go_on_behind(count) {
+            self.last_read = (now, count);
+        }
+        if self.ahead.is_in_use() && !self.readable {
+            self.readable = true;
+            self.waiting.readable(true, now);
+        }
+        budget.ahead += self.ahead.len();
+        budget.ahead -= std::mem::replace(&mut self.counted_ahead, self.ahead.len());
     }
 
     /// The second half of a turn: writes once.
@@ -259,6 +299,7 @@ impl Connection {
     /// Whether another turn would do something, with no event to prompt it.
     pub fn has_work(&self, budget: &Budget) -> bool {
         self.wants_bytes()
+            || self.ahead.has_work()
             || self.wants_commands(budget)
             || self.can_collect(budget)
             || self.schedule.can_start(budget.share(self.id, self.counted))
@@ -282,6 +323,7 @@ impl Connection {
         budget.count(self.id, &mut self.counted, 0);
         budget.count_behind_write(&mut self.counted_behind_write, 0);
         budget.writes.count(&mut self.counted_writes, 0);
+        budget.ahead -= self.counted_ahead;
         budget.end_favour(self.id);
     }
 
@@ -328,7 +370,7 @@ impl Connection {
         let protocol = self.session.protocol;
         Encoder { bytes: &mut bytes, protocol }.error(&text);
         self.final_at = self.schedule.has_open_write().then(|| now + REQUEST_LIMIT);
-        (self.input, self.schedule, self.replies, self.waiting) = Default::default();
+        (self.ahead, self.input, self.schedule, self.replies, self.waiting) = Default::default();
         self.account = Account::new(&shared.budget.credit);
         self.replies.expect(Reply { shape: Shape::Ready(bytes), protocol, results: 0 });
         self.session.end();
@@ -350,7 +392,7 @@ impl Connection {
 
     /// The bytes of its commands that have not run, of its lookups and of its unsent replies.
     pub fn buffered(&self) -> usize {
-        self.input.len() + self.session.queued_bytes() + self.counted
+        self.ahead.len() + self.input.len() + self.session.queued_bytes() + self.counted
     }
 
     /// What it keeps from the others, if its client has stopped reading.
@@ -463,14 +505,16 @@ impl Connection {
             self.input.consume(self.input.len());
         }
         let room = self.input.room();
-        let asked = room.len();
-        match self.stream.read(room) {
+        let (asked, is_ahead) = (room.len(), self.ahead.is_in_use());
+        match if is_ahead { self.ahead.read(room) } else { self.stream.read(room) } {
             Ok(0) => self.exhausted = true,
             Ok(count) => {
                 self.input.fill(count);
                 self.read_ahead = self.read_ahead.saturating_sub(count);
                 stats.bytes_in += count as u64;
-                self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
+                self.received += if is_ahead { 0 } else { count as u64 };
+                self.readable =
+                    is_ahead || count == asked || self.hung_up || !self.stream.short_read_empties();
                 self.starved = false;
                 if Backlog::may_go_on_behind(count) {
                     self.last_read = (now, count);
@@ -578,7 +622,10 @@ impl Connection {
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(_) => self.deaf = true,
+            Err(_) => {
+                self.deaf = true;
+                self.ahead.cut_to(self.stream.capacity());
+            }
         }
     }
 }

@@ -29,6 +29,7 @@ mod event_loop;
 mod input;
 mod limits;
 mod listener;
+mod lookahead;
 mod replies;
 mod resp;
 mod schedule;

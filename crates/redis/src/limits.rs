@@ -30,6 +30,9 @@ pub const MAX_BEHIND_WRITES: usize = MAX_HELD / 2;
 pub const LEAST_SHARE: usize = 16 << 10;
 /// The unfinished writes of all connections together, apart from one command of each.
 pub const MAX_WRITING: usize = 128 << 20;
+/// The bytes that are read to find the end of a client's backlog of writes, and those of all clients together.
+pub const MAX_AHEAD: usize = 16 << 20;
+pub const MAX_ALL_AHEAD: usize = 4 * MAX_AHEAD;
 /// All that and the unread commands together. Beyond it long writes are refused, and if that is not
 /// enough, the connections with the most are closed.
 pub const MAX_BUFFERED: usize = 512 << 20;

@@ -72,6 +72,11 @@ impl Stream {
         window >= OPEN_WINDOW || drops == 0 && used < size / 2
     }
 
+    /// The most bytes that can wait in it.
+    pub fn capacity(&self) -> usize {
+        socket2::SockRef::from(&self.socket()).recv_buffer_size().unwrap_or(0)
+    }
+
     /// Whether a client that has only just been accepted can have sent commands.
     pub fn begins_with_commands(&self) -> bool {
         !matches!(self, Self::Tls(..))

@@ -181,14 +181,9 @@ impl Schedule {
         self.queued < WINDOW && self.blocked - self.in_short_lines < MAX_BLOCKED
     }
 
-    /// Takes note that the client has sent commands which it has not been given.
-    pub fn fall_behind(&mut self) {
-        self.flow.fall_behind();
-    }
-
-    /// Takes note that it has been given all of them.
-    pub fn keep_up(&mut self) {
-        self.flow.keep_up();
+    /// What tells its client's bulk writes from live ones.
+    pub fn flow(&mut self) -> &mut Flow {
+        &mut self.flow
     }
 
     /// The bytes of the results that it holds, and that its running jobs may bring.
