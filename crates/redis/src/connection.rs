@@ -159,9 +159,9 @@ impl Connection {
         }
     }
 
-    /// Lets refused writes start again, and says whether there were any.
+    /// Lets refused writes start again. Says whether there were any, or a look ahead may be due.
     pub fn resume(&mut self) -> bool {
-        self.schedule.resume()
+        self.schedule.resume() || self.ahead.is_wanted()
     }
 
     /// Takes no more commands, and ends once those that it took are answered.

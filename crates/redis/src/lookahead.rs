@@ -60,6 +60,10 @@ impl Lookahead {
         self.has_more
     }
 
+    pub fn is_wanted(&self) -> bool {
+        matches!(self.state, State::Wanted { .. })
+    }
+
     /// Whether [`read`](Self::read) takes the place of the socket's.
     pub fn is_in_use(&self) -> bool {
         self.bytes > 0 || self.has_ended

@@ -18,6 +18,7 @@ These bugs are about the Redis port. The [design](../../design/redis/README.md) 
 | [stop-drops-replies](stop-drops-replies.md) | 2027-01-07 | A node that was asked to stop dropped replies. |
 | [merged-writes-miss-the-feed](merged-writes-miss-the-feed.md) | 2027-01-08 | Pipelined increments and puts of one key were missing from the ledger's feed. |
 | [live-writes-taken-for-bulk](live-writes-taken-for-bulk.md) | 2027-01-09 | Live writes that had once filled the window were taken for bulk, and fell 20 s behind. |
+| [a-backlog-taken-for-a-pipe](a-backlog-taken-for-a-pipe.md) | 2027-01-10 | A client that began with a backlog was taken for a pipe, and never caught up. |
 | [open-transactions-pass-the-buffers](open-transactions-pass-the-buffers.md) | 2027-01-09 | Open transactions counted only their arguments, and grew a node by 2.4 GiB. |
 | [waiting-writes-pass-the-buffers](waiting-writes-pass-the-buffers.md) | 2027-01-09 | Long writes that waited for their turn were in no budget. |
 | [short-pause-disconnects](short-pause-disconnects.md) | 2027-01-09 | A pause of 0.7 s disconnected a client that kept sending. |

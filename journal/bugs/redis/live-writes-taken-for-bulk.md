@@ -71,5 +71,5 @@ Taking the rate at which the window filled would have needed no word from the po
 ## What is left
 
 - A connection that outruns the port from its very start has no pace, and cannot be told from a pipe. With the pace alone, that starved connections in two small runs that began in overload, and the room needs a pace too.
-  `live_writes_that_begin_with_a_backlog_catch_up` is expected to fail.
+  [That was fixed later](a-backlog-taken-for-a-pipe.md).
 - An excess of lookups still waits in the socket, as the p99 of 4 s shows.

@@ -1,6 +1,6 @@
 //! What a stalled key costs the others.
 
-use super::client::code;
+use super::client::{code, encode};
 use super::fake::Rig;
 use crate::limits::{LEAST_SHARE, MAX_HELD, SWEEP};
 
@@ -121,4 +121,20 @@ fn reads_behind_a_write_start_at_once_beside_clients_that_hold_half_of_the_buffe
     });
     rig.state().holds_writes = false;
     assert!(ran, "the last read waited for the writes");
+}
+
+/// The writes pass for a bulk job, and no command is taken behind the scan.
+#[test]
+fn commands_that_are_read_to_find_the_end_of_a_backlog_keep_their_order() {
+    let rig = Rig::new();
+    rig.state().holds_writes = true;
+    let (mut client, text) = (rig.client(), |nth: usize| format!("{nth:01000}"));
+    let writes = (0..64).map(|nth| encode(&["SET", &format!("k{nth}"), "v"]));
+    let echoes = (0..4000).map(|nth| encode(&["ECHO", &text(nth)]));
+    let bytes = Vec::from_iter(writes.chain([encode(&["SCAN", "0"])]).chain(echoes).flatten());
+    client.send(bytes).0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    rig.until(|rig| rig.server.stats().buffered_bytes > 4_000_000);
+    rig.state().holds_writes = false;
+    client.replies(65);
+    assert!((0..4000).all(|nth| client.reply() == text(nth)) && client.is_closed());
 }
