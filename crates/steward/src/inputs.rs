@@ -81,8 +81,12 @@ impl Steward {
         self.writes.inbox.may_next_write()
     }
 
-    /// Takes note that an origin's live writes [wait](hotshard_format::peer::Head::WAITING) for credit.
-    pub fn hear_of_waits(&mut self, now: Moment) {
+    /// Takes note that an origin's live writes [wait](hotshard_format::peer::Head::WAITING) for credit, and
+    /// whether it has begun to refuse them.
+    pub fn hear_of_waits(&mut self, now: Moment, are_shed: bool) {
+        if are_shed {
+            self.writes.queues.overloaded_until = now + PATIENT_FOR;
+        }
         self.log.patient_until = now + PATIENT_FOR;
     }
 

@@ -43,5 +43,6 @@ No lookup failed in any run. The first two took 2.5 to 3.5 s to be found, since 
 ## What is left
 
 - A backlog that does not fit 16 MiB with its growth is still taken for a pipe. So is a client of over 200,000 writes a second on one connection.
-- On crowded cores a pipe can pass for live from its start, with or without this change. Of ten pipes, that happened to one before and to three after, and one more passed for a while.
-  One of the three had only 1,070 writes that yielded, too few for the port to have looked. We take it that the port lost its core while the window filled, and did not trace it.
+- On crowded cores a pipe can pass for live from its start, with or without this change. That happened to 1 of 10 pipes before, and to 7 of 23 after, two of them only for a while.
+  We suspected the new rule, and traced the last 13. It gave none of them a pace. In the three that passed, the window filled too slowly for a bulk job, and the port then found the socket empty within the first 50 ms, which is before it reads ahead.
+  That is the older rule for [a client that is fast from its start](live-writes-taken-for-bulk.md#a-client-that-is-fast-from-its-start). The new one could replace it, but that needs timing at full rate.

@@ -64,7 +64,7 @@ impl Node {
         let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
         let steward = &mut self.life.steward;
         if head.has(Head::WAITING) {
-            steward.hear_of_waits(ctx.now);
+            steward.hear_of_waits(ctx.now, !head.has(Head::PRESSED));
         }
         let (delay, lag, shares) = (steward.write_delay(ctx), ctx.pacing.lag, ctx.peers.shares);
         let has_live = steward.spare.has_live();

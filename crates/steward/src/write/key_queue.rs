@@ -28,7 +28,7 @@ use hotshard_context::tokens::QueueId;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::ShardId;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, NotAhead, SHORT_LAG};
+use hotshard_format::time::{FINAL_AFTER, Moment, NotAhead, SHORT_LAG};
 use hotshard_format::write::Error;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -256,6 +256,8 @@ impl KeyQueue {
 /// The key queues that have work, and a list for each stage that nothing else keeps track of.
 #[derive(Default)]
 pub struct KeyQueues {
+    /// Until then, an origin is taken to refuse live writes for want of this steward's credit.
+    pub overloaded_until: Moment,
     active: QueueTable<KeyQueue>,
     ready: VecDeque<QueueId>,
     /// The first so many of them have been ready since then, and the lot before them took this long.
@@ -484,14 +486,18 @@ impl KeyQueues {
 
     /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown. While the
     /// pool has a queue, so would those behind a read or a change of their key.
+    ///
+    /// In an overload another write takes the place of each that is refused. So none then waits here for long
+    /// with less time than its origin would need to learn its fate, were this steward to die.
     #[inline]
     pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
         let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
-        let is_pool_slow = ctx.pool.backlog() >= HOPELESS.0;
-        if !(is_any_put_off || is_pool_slow) || !self.hopeless.due(ctx.now, HOPELESS.0) {
+        let is_overloaded = ctx.now < self.overloaded_until;
+        let may_all_wait = is_overloaded || ctx.pool.backlog() >= HOPELESS.0;
+        if !(is_any_put_off || may_all_wait) || !self.hopeless.due(ctx.now, HOPELESS.0) {
             return;
         }
-        let waiting: Vec<QueueId> = if is_pool_slow {
+        let waiting: Vec<QueueId> = if may_all_wait {
             self.active.iter().filter(|(_, it)| !it.writes.is_empty()).map(|(id, _)| id).collect()
         } else {
             self.ready.iter().chain(self.awaiting_pass.iter().map(|(id, _)| id)).copied().collect()
@@ -499,7 +505,9 @@ impl KeyQueues {
         for id in waiting {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
-            queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);
+            let has_waited = queue.writes.front().is_some_and(|it| ctx.now - it.came > LOG_WAIT);
+            let needed = if is_overloaded && has_waited { FINAL_AFTER } else { HOPELESS.1 };
+            queue.refuse_due(ctx, ctx.shown() + needed);
             self.bytes -= (before - queue.bytes) as usize;
         }
     }
