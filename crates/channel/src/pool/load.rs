@@ -32,8 +32,16 @@ impl<T: Token> Pool<T> {
     /// The bytes that the reader may ask a server for. It keeps to the window of a link that has a queue, since
     /// full links hold back the origin's jobs and the reads that writes need.
     pub fn room(&self, id: ServerId) -> usize {
-        let server = self.position(id).map(|at| &self.servers[at]);
-        server.filter(|it| it.queueing() >= SATURATED / 2).map_or(usize::MAX, Server::room)
+        self.with_queue(id).map_or(usize::MAX, Server::room)
+    }
+
+    /// The most that a read may ask for which waits for no room. On a link that has a queue, that is one window.
+    pub fn longest_read(&self, id: ServerId) -> usize {
+        self.with_queue(id).map_or(usize::MAX, Server::window)
+    }
+
+    fn with_queue(&self, id: ServerId) -> Option<&Server<T>> {
+        self.position(id).map(|at| &self.servers[at]).filter(|it| it.queueing() >= SATURATED / 2)
     }
 
     /// Whether new lookups should wait. One full link is no reason, since the other replicas can be

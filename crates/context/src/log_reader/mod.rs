@@ -180,7 +180,8 @@ impl LogReader {
     }
 
     /// Fetches, without judging them, the untrimmed batches that one replica's footer shows so far. Their writer
-    /// may be alive, but it only adds to them.
+    /// may be alive, but it only adds to them. It may also seem silent only because this node's port is full, and
+    /// a long read would then hold up the answers to this node's appends.
     pub fn read_ahead(&mut self, ctx: &mut Context) -> Option<()> {
         self.follow_map(ctx);
         let which = *self.present(ctx)?.first()?;
@@ -188,7 +189,10 @@ impl LogReader {
         let replica = &mut self.replicas[0];
         replica.fetch_footer(ctx, self.at);
         let Footer { trimmed, end, .. } = replica.footer()?;
-        replica.fetch(ctx, self.at.plus(trimmed), end.saturating_sub(trimmed), self.longest_read);
+        // Reads grow as the link delivers, as in TCP's slow start.
+        let at = self.at.plus(trimmed);
+        let most = ctx.pool.longest_read(replica.server).max(2 * replica.window(at).len());
+        replica.fetch(ctx, at, end.saturating_sub(trimmed), most.min(MAX_VALUE) as u32);
         Some(())
     }
 

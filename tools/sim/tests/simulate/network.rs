@@ -35,6 +35,12 @@ fn one_narrow_link_upsets_nothing() {
     assert_passes(4, |seed| Plan::with_links(Links::Narrow, small(), seed));
 }
 
+/// The oldest node has the narrow port. Lost packets make a steward seem silent to it, so it reads that one's log ahead.
+#[test]
+fn a_node_whose_port_is_full_does_not_flood_it_with_a_silent_stewards_log() {
+    assert_passes(1, |_| Plan::with_links(Links::Narrow, Sizes::default(), 5));
+}
+
 #[test]
 fn loaders_get_no_more_than_the_ports_carry() {
     let sizes = Sizes { mbit: Some(8), under_way: Some(16), auctions: Some(0), ..small() };
