@@ -47,6 +47,8 @@ const PASSES: u32 = 8 << 10;
 /// How often the writes that wait for a turn or a pass are looked over, and how long before its limit
 /// one is refused, so that its origin hears in time.
 const HOPELESS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(50));
+/// Even in an overload a write may wait this long, however short its deadline.
+const LEAST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default, PartialEq, Eq)]
 enum Stage {
@@ -505,7 +507,7 @@ impl KeyQueues {
         for id in waiting {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
-            let has_waited = queue.writes.front().is_some_and(|it| ctx.now - it.came > LOG_WAIT);
+            let has_waited = queue.writes.front().is_some_and(|it| ctx.now - it.came > LEAST_WAIT);
             let needed = if is_overloaded && has_waited { FINAL_AFTER } else { HOPELESS.1 };
             queue.refuse_due(ctx, ctx.shown() + needed);
             self.bytes -= (before - queue.bytes) as usize;
