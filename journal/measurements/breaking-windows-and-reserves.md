@@ -41,7 +41,7 @@ It asked for 1.5 MB at once, and the answers to its own appends stood behind tha
 We tried reading ahead one window at a time on a link that has a queue. Seed 5 then had no `UNKNOWN`, and refused no update in place of 79. Seeds 32 to 47 passed.
 An overloaded recovery needs the log soon, so a second trial asked for twice what had come, and seeds 5 and 40 passed too.
 
-**Neither is in use.** Both may make the next case worse, and the whole suite has not run with them. The second is in afa53969, with its test.
+**Neither is in use.** Both may make the next case worse, and the whole suite has not run with them. The second is in afa53969, with its test, and was [taken up later](../design/overload/old-writes.md#reading-ahead-in-pieces).
 
 ## A late server
 

@@ -16,3 +16,4 @@ These decisions are about what waits and what is refused when there is too much 
 | [windows-and-noise](windows-and-noise.md) | 2027-01-10 | Why windows took crowded hosts for queues, and how they tell the two apart now. |
 | [patience](patience.md) | 2027-01-10 | When a window bears a longer queue, and how a late steward is kept from slowing the others. |
 | [even-bulk-credit](even-bulk-credit.md) | 2027-01-10 | Why one loader kept most of a full steward, and how its credit is shared now. |
+| [old-writes](old-writes.md) | 2027-01-10 | Why a double failure in an overload gave `UNKNOWN`, and which writes a steward refuses now. |
