@@ -49,7 +49,7 @@ A seed takes 1.1 s of a core with `--links cloud`, 1.7 with `crowded`, 3 with `f
 | `full` | 100 | 1 | 1, in seed 20,031, with 78 `UNKNOWN` | 0 | 0 |
 | `narrow` | 20 | 3, two of them by `UNKNOWN` | 0 | 0 | 3 |
 
-Seed 20,031 has the narrowest ports that are drawn, of 8 Mbit/s, and its node was evicted as cut from a peer. The bounces were not traced.
+Seed 20,031 has the narrowest ports that are drawn, of 8 Mbit/s, and its node was evicted as cut from a peer. The bounces were not traced. With [reading ahead in pieces](../design/overload/old-writes.md#reading-ahead-in-pieces), two of the 20 narrow seeds still fail, and so does that one.
 
 ## Loads
 

@@ -7,7 +7,7 @@ Date: 2027-01-10
 When a node and a memory server died in an overload, [other nodes' clients got `UNKNOWN`](../../measurements/breaking-windows-and-reserves.md#a-node-and-a-server-die-in-an-overload). We had blamed slow recoveries.
 
 The simulator shows it with four nodes, and four servers whose links carry 20 MB/s. Each node's clients begin 2,000 jobs a second, half of them writes of up to 20 KB. A node, a server and the leader then die together.
-In the one seed that we traced, the node was evicted within 0.5 s. But the write was 1.24 s old when its steward died, and had 0.56 s left. In the other failed seeds it was about 0.9 to 1.3 s old.
+In the one seed that we traced, the node was evicted within 0.5 s. But the write was 1.24 s old when its steward died, and had 0.56 s left.
 
 An origin sends no queued write with under 1 s left, so that it can outlast its steward. The steward had no such rule, and kept a write until it was overdue, at about 1.3 s.
 
@@ -39,6 +39,6 @@ This had been left out for fear of slower recoveries. The table shows no differe
 
 - **A double failure can still give `UNKNOWN`.** A write may wait 0.5 s in its line before the overload is known, and a logged write cannot be refused. Bulk writes alone never make a steward count as overloaded.
 - **Links that narrow.** Ports that fell to 10 Mbit/s under 3,300 jobs a second at each node gave `UNKNOWN` in 4 of 4 seeds, and in 2 of 2 with the first form of this rule. The excess is in sockets by then, where no steward can refuse it.
-  A narrowed path is known after 150 ms, and what is sent meanwhile takes as many times longer as the path is narrower. So the limit is about 12 times. To know it sooner without cutting crowded hosts needs the kernel's count of lost packets.
+  A narrowed path is known after 150 ms, and what is sent meanwhile takes as many times longer as the path is narrower. By that count, a busy path may narrow about 12 times. To know it sooner without cutting crowded hosts needs the kernel's count of lost packets.
 - **Full threads.** We had planned to add a steward's own turns to the time that it keeps for a write. By reading, they are in it already, since the pool's round trips end when the steward looks.
   With a step of 250 µs and more jobs than steps, two seeds had 215 `UNKNOWN` with this rule and without. There the origins' own turns grew until they ended requests after 2.1 s.
