@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, OnceLock, Weak};
-use std::thread::{self, Thread};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
+use std::{io, thread};
 
 use hotshard_format::time::Moment;
 use hotshard_link::clock::boot_nanos;
@@ -17,10 +17,11 @@ use crate::engine::Engine;
 use crate::habits::Threads;
 use crate::inlet::Inlet;
 use crate::mailbox::Mailbox;
+use crate::timer::Timer;
 
 /// The node's own thread takes the engine back this long after a caller last ran it.
 pub(crate) const STANDBY: Duration = Duration::from_millis(2);
-/// Where rounds are far apart it waits for this many, since each look at the caller costs as much as a turn.
+/// Where rounds are far apart it waits for this many, since a caller that is on time comes back only once in each.
 const STANDBY_PERIODS: u32 = 3;
 /// It tells its CPU time this often, which takes a system call.
 const TELL_EVERY: Duration = Duration::from_millis(5);
@@ -38,7 +39,8 @@ pub(crate) struct Helm {
     standby: AtomicU64,
     /// The [thread](this_thread) that drove last.
     driver: AtomicUsize,
-    own: OnceLock<Thread>,
+    /// The node's own thread sleeps on this during a loan. A driver puts it off, since a wake costs as much as a turn.
+    timer: Timer,
     /// Of the node's own thread.
     cpu_nanos: AtomicU64,
     nice: i32,
@@ -46,24 +48,23 @@ pub(crate) struct Helm {
 }
 
 impl Helm {
-    pub fn new(engine: Engine) -> Self {
-        Self {
+    pub fn new(engine: Engine) -> io::Result<Self> {
+        Ok(Self {
             inlet: engine.inlet(),
             engine: Mutex::new(Some(engine)),
             lent_until: AtomicU64::new(0),
             standby: AtomicU64::new(STANDBY.as_nanos() as u64),
             driver: AtomicUsize::new(0),
-            own: OnceLock::new(),
+            timer: Timer::new()?,
             cpu_nanos: AtomicU64::new(0),
             nice: nice(),
             has_one_core: has_one_core(),
-        }
+        })
     }
 
     /// The life of the node's own thread.
     pub fn run(&self) {
         hotshard_link::ask_for_short_slices();
-        self.own.get_or_init(thread::current);
         let mut told = Moment(0);
         loop {
             let until = self.lent_until.load(Relaxed);
@@ -81,10 +82,22 @@ impl Helm {
                 }
                 continue;
             }
-            match Moment(until) - Moment(boot_nanos()) {
-                Duration::ZERO => _ = self.lent_until.compare_exchange(until, 0, Relaxed, Relaxed),
-                left => thread::park_timeout(left.min(self.standby())),
+            let now = Moment(boot_nanos());
+            if Moment(until) <= now {
+                _ = self.lent_until.compare_exchange(until, 0, Relaxed, Relaxed);
+            } else {
+                self.look_again_at(Moment(until).min(now + self.standby()));
+                self.timer.wait();
             }
+        }
+    }
+
+    /// Has the node's own thread look at the loan then.
+    fn look_again_at(&self, at: Moment) {
+        self.timer.set(at);
+        // That may have undone a `give_back`. The kernel orders the two, so its end of the loan shows here.
+        if self.lent_until.load(Relaxed) == 0 {
+            self.timer.set(Moment(0));
         }
     }
 
@@ -95,7 +108,7 @@ impl Helm {
     /// Ends any loan.
     pub fn give_back(&self) {
         if self.lent_until.swap(0, Relaxed) != 0 {
-            self.own.get().into_iter().for_each(Thread::unpark);
+            self.timer.set(Moment(0));
         }
     }
 
@@ -154,6 +167,9 @@ impl Helm {
         let standby = STANDBY.max(running.map_or(Duration::ZERO, Engine::period) * STANDBY_PERIODS);
         self.standby.store(standby.as_nanos() as u64, Relaxed);
         self.lent_until.store((ended + standby).0, Relaxed);
+        if self.timer.at() < ended + standby * 2 / 3 {
+            self.look_again_at(ended + standby);
+        }
         [ended, running.map_or(ended, Engine::rests_until)]
     }
 }

@@ -51,6 +51,7 @@ mod sets;
 mod shared;
 mod store;
 mod sync;
+mod timer;
 mod waits;
 mod wakes;
 

@@ -69,8 +69,8 @@ impl Store {
         follower.into_iter().for_each(|follower| node.attach(follower));
         let (mut engine, shared) = Engine::new(node, mirror, listener, config.secret.clone())?;
         let reader = (may_steward && !has_one_core()).then(|| engine.for_reader(config.secret));
-        let readers_helm = reader.transpose()?.map(|engine| Arc::new(Helm::new(engine)));
-        let helm = Arc::new(Helm::new(engine));
+        let readers_helm = reader.transpose()?.map(Helm::new).transpose()?.map(Arc::new);
+        let helm = Arc::new(Helm::new(engine)?);
         let mut inner = Inner { shared, helm, readers_helm, address, has_secret, threads: vec![] };
         let helms = [Some(inner.helm.clone()), inner.readers_helm.clone()];
         for (helm, name) in helms.into_iter().flatten().zip(["hotshard-node", "hotshard-reader"]) {
