@@ -84,3 +84,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-patience](breaking-patience.md) | 2027-01-10 | Whether aged writes, a lease for each claim and a Redis port that drives its node keep the promises, and how often a double failure on noisy links gives `UNKNOWN`. |
 | [sets-rate-limits-and-sync](sets-rate-limits-and-sync.md) | 2027-01-10 | The new commands and `sync` beside Valkey. `SISMEMBER` on large sets is the worst gap. |
 | [breaking-the-cutoff-after-a-leap](breaking-the-cutoff-after-a-leap.md) | 2027-01-10 | Whether stepped and wrong wall clocks now cost writes, and the late dating seen once on real processes. |
+| [what-limits-lookups](what-limits-lookups.md) | 2027-01-10 | Why tasks pass less than a pipeline, a profile of all processes, the standby's timer, the guided build's training, and what limits each aim. |
