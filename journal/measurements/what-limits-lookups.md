@@ -6,7 +6,7 @@ Date: 2027-01-10
 Two things changed: [the node's own thread wakes less](#the-standbys-timer), which saves about 1%, and [the guided build](#the-guided-builds-training) now covers tasks.
 
 The *EPYC* runs are of 5bc1cf57 at full shape, with 12M keys, a plain release build and 3 s for each rate. The host withheld 910 s of CPU time in 185 s, so **their latencies show nothing**, and only their counts and shares are used.
-The *Xeon* runs had 14 bidders and 4 servers on 12 cores of a very busy machine, with a period of 1.8 ms. Commit b315a635 has the scripts and the switches. Each figure is from one run unless it says otherwise.
+The *Xeon* runs had 14 bidders and 4 servers on 12 cores of a very busy machine, with a period of 1.8 ms. Commit 18b0dd8f has the scripts and the switches. Each figure is from one run unless it says otherwise.
 
 ## Tasks
 
