@@ -27,7 +27,7 @@ def threads(root):
     for t in a.keys() & b.keys():
         for i in range(4):
             s[b[t][0]][i] += (b[t][i + 2] - a[t][i + 2]) / (t1 - t0)
-    return '; '.join('%s %.2f w%.1f s%.1f p%.0f' % (k, *v) for k, v in sorted(s.items()) if v[0] > .02)
+    return '; '.join('%s %.3f w%.1f s%.1f p%.0f' % (k, *v) for k, v in sorted(s.items()) if v[0] > .001)
 
 def profile(most):
     out = subprocess.run('perf script -i /tmp/perf.data -F comm,ip,sym,dso --no-inline'.split(), capture_output=True, text=True).stdout
