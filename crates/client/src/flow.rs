@@ -460,6 +460,22 @@ mod tests {
         }
     }
 
+    /// A known issue: the second turn passes for live, and gives the pipe a pace.
+    #[test]
+    #[should_panic(expected = "taken for live")]
+    fn a_pipe_whose_server_takes_long_turns_is_bulk() {
+        let mut model = model(50);
+        for writes in [120, 1000] {
+            model.run(1, 0, |_, _| writes);
+            model.flow.keep_up();
+            model.run(10, 0, |_, _| 0);
+        }
+        let mut backlog = 1_000_000;
+        serve(&mut model, 2000, 0, &mut backlog);
+        serve(&mut model, 1000, 0, &mut backlog);
+        assert!(model.flow.yields(), "taken for live");
+    }
+
     #[test]
     fn a_pipe_that_takes_a_while_to_arrive_stays_bulk() {
         let (mut model, mut backlog) = (model(10), 3000);

@@ -216,11 +216,14 @@ fn a_double_failure_in_an_overload_gives_no_unknown() {
 /// A write that is over a second old when its steward dies ends as unknown, unless the recovery is a quick one.
 #[test]
 fn an_overloaded_steward_keeps_no_write_for_most_of_its_time() {
-    let tally = assert_passes(2, |seed| {
-        let mut plan = overload(seed, 4, (4000, 20_000), 500 * MICRO);
+    let on_three = |seed| overload(seed, 4, (4000, 20_000), 500 * MICRO);
+    let on_four = |seed| {
+        let mut plan = on_three(seed);
         (plan.setup.servers, plan.setup.first_buckets) = (4, 512);
         plan
-    });
-    let updates = tally.figures.of(Request::Update);
-    assert!(updates.completed > 5000 && updates.quantile(0.99) < SECOND, "{}", tally.figures);
+    };
+    for tally in [assert_passes(2, on_three), assert_passes(2, on_four)] {
+        let updates = tally.figures.of(Request::Update);
+        assert!(updates.completed > 5000 && updates.quantile(0.99) < SECOND, "{}", tally.figures);
+    }
 }
