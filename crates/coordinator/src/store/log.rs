@@ -26,6 +26,8 @@ const BACKLOG: usize = 1024;
 const LONGEST_CALM: Duration = Duration::from_secs(5);
 /// How long the last changes may take before the process goes on without them. None has been acknowledged.
 const LAST_WRITES: Duration = Duration::from_secs(1);
+/// A sync that takes this long is logged. Stewards get no segments meanwhile, if most disks stall together.
+const STALL: Duration = Duration::from_secs(1);
 /// A call to another coordinator takes no further entry once it has this much, so a cut link costs little.
 const CALL_BYTES: usize = 1 << 20;
 
@@ -225,9 +227,16 @@ fn write_all(
             (writes.began, writes.last) = (None, Some((began, Instant::now())));
         }
         jobs.drain(..).for_each(|(_, done)| done.io_completed(Ok(())));
+        let took = began.elapsed();
+        if took >= STALL {
+            tracing::warn!(
+                ?took,
+                "the disk stalled; writes may be refused if most coordinators' do"
+            );
+        }
         let counters = &mut monitor.edit().counters;
         counters.syncs += 1;
-        counters.sync_micros += began.elapsed().as_micros() as u64;
+        counters.sync_micros += took.as_micros() as u64;
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use hotshard_wire::verb::Verb;
 use hotshard_wire::{Role, region};
@@ -43,6 +43,19 @@ fn a_leader_whose_disk_is_late_gives_way_even_when_idle() {
     another_leads(&group, leader);
     let warnings = group.client().status().unwrap().status.warnings.concat();
     assert!(warnings.contains(&format!("the disk of coordinator {leader}")), "{warnings}");
+}
+
+/// No disk is later than another then, so `status` names none.
+#[test]
+fn disks_that_stall_together_are_logged() {
+    let group = Group::serving(3);
+    let file = |id, extension| group.folder(id).with_extension(extension);
+    (0..3).for_each(|id| fs::write(file(id, "hung-once-open"), "").unwrap());
+    let stalled = eventually("a sync begins", || (0..3).find(|id| file(*id, "stalled").exists()));
+    thread::sleep(Duration::from_secs(1));
+    (0..3).for_each(|id| fs::remove_file(file(id, "hung-once-open")).unwrap());
+    let log = || fs::read_to_string(file(stalled, "log")).unwrap();
+    eventually("its log says so", || log().contains("the disk stalled").then_some(()));
 }
 
 #[test]
