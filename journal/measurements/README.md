@@ -87,4 +87,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-cutoff-after-a-leap](breaking-the-cutoff-after-a-leap.md) | 2027-01-10 | Whether stepped and wrong wall clocks now cost writes, and the late dating seen once on real processes. |
 | [what-limits-lookups](what-limits-lookups.md) | 2027-01-10 | Why tasks pass less than a pipeline, a profile of all processes, the standby's timer, the guided build's training, and what limits each aim. |
 | [where-writes-stand](where-writes-stand.md) | 2027-01-10 | Four workloads and a hot rate limit beside Valkey, why rare lookups slowed lone writes, and a rack's loss. |
+| [promise-check-0.6.0](promise-check-0.6.0.md) | 2027-01-10 | Each promise against a record of requests, through the library and the Redis port and on the cloud network, and what the checker can and cannot catch. |
 | [where-real-networks-stand](where-real-networks-stand.md) | 2027-01-10 | Full and noisy links on real processes, beside Valkey and in the simulator, and which aims are still missed. |
