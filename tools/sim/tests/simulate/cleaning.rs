@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, on, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, on, plan};
 
 /// Clients write a pool over that is about half full.
 pub fn overwrites(seed: u64) -> Plan {
@@ -54,6 +54,24 @@ fn with_little_memory_an_index_is_walked_again() {
         "{:#?}",
         tally.counts
     );
+}
+
+/// Tables have many pages, so a walk for lists is often under way when its shards move, are damaged or lose a table.
+#[test]
+fn lists_come_back_whole_while_shards_move_and_tables_fail() {
+    let tally = assert_passes(12, |seed| {
+        let mut plan = overwrites_with_little_memory(seed);
+        (plan.setup.first_buckets, plan.setup.region_bytes) = (1024, 260 * SEGMENT);
+        (plan.load.keys, plan.load.hot_keys, plan.load.rate) = (2000, 2000, 2000);
+        let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+        let failures = [crash(300), Fault::DamageTables { flips: Flips::Several, one_in: 50 }];
+        let fails = [(0, Who::AnyServer, failures[seed as usize % 2])];
+        let moves = (1000..5000).step_by(100).map(|ms| at(ms, Who::AnyNode, &moved));
+        let failures = [2500, 4000].map(|ms| on(ms, Cue::Relocate, &fails));
+        plan.scenes = moves.chain(failures).collect();
+        plan
+    });
+    assert!(tally.counts["relocations"] > 10_000, "{:#?}", tally.counts);
 }
 
 /// One steward of four turns slow once the pool has wrapped, and shards keep moving.
