@@ -18,3 +18,4 @@ These decisions are about free room in the pool, and what happens when it runs s
 | [cleaning-round-a-slow-steward](cleaning-round-a-slow-steward.md) | 2027-01-10 | Why one crowded steward stopped all puts for 8 s, how cleaning avoids it now, and how much room is kept free. |
 | [evener-passes](evener-passes.md) | 2027-01-10 | Why a different pace of cleaning did not shorten the updates' tail, and one figure for a busy thread. |
 | [after-a-kill-at-size](after-a-kill-at-size.md) | 2027-01-10 | Why tables were repaired slowly, nothing was freed for 24 s and writes ended as `UNKNOWN` after a kill on 75 machines. |
+| [lists-beside-the-passes](lists-beside-the-passes.md) | 2027-01-10 | Why one steward's walk held up all freeing, how lists come back without that, and why the queue got no tighter bound. |

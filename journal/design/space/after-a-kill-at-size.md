@@ -74,6 +74,8 @@ Bounded walks may have lengthened it: in the first 20 s the fastest steward walk
 
 ## What is left
 
+[A later entry](lists-beside-the-passes.md) takes up the first two of these.
+
 - **Freeing still waits for the last walk.** The leader withdrew its victims three times in that run, and the pool stayed at 99.5% or more while two to eight stewards finished. More memory for lists should avoid that, but has not been tried at this size.
 - **Many moves seem to hold up the cleaner with no fault at all.** Before that kill 5,605 shards moved in 45 s, and nothing was freed for about a minute.
 - **A steward does not refuse a write because its own turns are long.** It goes by the pool's round trip. We removed the cause of long turns that we saw, and another would give `UNKNOWN` again.
