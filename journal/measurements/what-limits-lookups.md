@@ -36,6 +36,8 @@ In the last row the median auction took 7.6 ms. It spent 0.47 before its task fi
 Calls that cost the library nothing would spare about 1 of 22 cores at full shape. We had hoped for an extra wake or system call, but the worker sleeps no more often than the generator and the node bring it work.
 That agrees with [the trials of cheaper calls](../design/lookups/what-a-call-costs.md), so none was repeated. We left the benchmark's third thread, since a gain from removing it would not be the store's.
 
+Commit e9b9acb2 repeated those four callers and the standby's halves at full shape. **It shows nothing.** The host withheld 2,145 s in 170 s, and every run completed only 9 to 70% of 3M to 6M. No older build ran beside it.
+
 ## All processes together
 
 These are shares of the EPYC's samples outside the idle loop, at 6M. The host had overloaded it, so frames were fuller than they are in a run that passes.
