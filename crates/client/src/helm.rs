@@ -167,7 +167,7 @@ impl Helm {
         let standby = STANDBY.max(running.map_or(Duration::ZERO, Engine::period) * STANDBY_PERIODS);
         self.standby.store(standby.as_nanos() as u64, Relaxed);
         self.lent_until.store((ended + standby).0, Relaxed);
-        if self.timer.at() < ended + standby * 2 / 3 {
+        if !crate::NO_PUSH.load(Relaxed) && self.timer.at() < ended + standby * 2 / 3 {
             self.look_again_at(ended + standby);
         }
         [ended, running.map_or(ended, Engine::rests_until)]

@@ -91,3 +91,6 @@ pub use {
     hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit,
     hotshard_node::Version, hotshard_node::Wait,
 };
+
+/// Trial.
+pub static NO_PUSH: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

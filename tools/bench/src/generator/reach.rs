@@ -48,7 +48,14 @@ impl Reach {
             sampled.wait();
             offered
         }
+        let mode = std::fs::read_to_string("/tmp/trial.mode").unwrap_or_default();
+        let odd = std::env::args().last().and_then(|it| it.parse::<u32>().ok()).unwrap_or(0) % 2 == 1;
+        let no_push = mode == "old" || mode == "odd" && odd || mode == "even" && !odd;
+        hotshard_client::NO_PUSH.store(no_push, std::sync::atomic::Ordering::Relaxed);
         Ok(match self {
+            Self::Library(store, _) if mode == "tokio" => with(Callers::new(store, Tasks::new()?), run, sampled),
+            Self::Library(store, _) if mode == "local" => with(crate::target::Local::new(store)?, run, sampled),
+            Self::Library(store, _) if mode == "arm" => with(Embedded::new(store, Caller::Arm, true), run, sampled),
             Self::Library(store, Caller::Threads) => {
                 with(Callers::new(store, Threads::new()), run, sampled)
             }

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hotshard_client::{Done, Job, Lookups, Outcome, Pending, Store};
@@ -84,7 +84,14 @@ impl<D: Dispatch> Target for Callers<D> {
         for calls in self.calls.iter_mut().filter(|calls| !calls.is_empty()) {
             self.dispatch.dispatch(calls, &self.store, &self.ends.0);
         }
+        let from = ended.len();
         ended.extend(self.woken_by.take().into_iter().chain(self.ends.1.try_iter()));
+        for (token, _) in ended[from..].iter().filter(|it| it.0 % 16 == 0 && matches!(it.1, Done::Lookups(_))) {
+            let mut spans = SPANS.lock().unwrap();
+            if let Some([due, began, end]) = spans.0.remove(token) {
+                spans.1 += &format!("{} {} {}\n", (began - due).as_micros(), (end - began).as_micros(), end.elapsed().as_micros());
+            }
+        }
     }
 
     fn sleep(&mut self, most: Duration) {
@@ -149,14 +156,66 @@ impl Dispatch for Tasks {
     fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>) {
         let (calls, store, ends) = (std::mem::take(calls), store.clone(), ends.clone());
         // As in a server, the tasks are spawned on the runtime's own thread.
+        let now = Instant::now();
         self.0.spawn(async move {
             for (token, job, within) in calls {
                 let (store, ends) = (store.clone(), ends.clone());
                 tokio::spawn(async move {
                     // Nobody listens once the run has given the call up.
-                    let _ = ends.send((token, Started::new(&store, job, within).end().await));
+                    let began = (token % 16 == 0 && matches!(job, Job::Lookups(_))).then(Instant::now);
+                    let done = Started::new(&store, job, within).end().await;
+                    if let Some(began) = began {
+                        let due = now - Duration::from_micros(1_799_500).saturating_sub(within);
+                        SPANS.lock().unwrap().0.insert(token, [due, began, Instant::now()]);
+                    }
+                    let _ = ends.send((token, done));
                 });
             }
         });
+    }
+}
+
+static SPANS: std::sync::Mutex<(std::collections::BTreeMap<u64, [Instant; 3]>, String)> =
+    std::sync::Mutex::new((std::collections::BTreeMap::new(), String::new()));
+
+impl Drop for Tasks {
+    fn drop(&mut self) {
+        use std::io::Write;
+        let (_, text) = std::mem::take(&mut *SPANS.lock().unwrap());
+        let file = std::fs::OpenOptions::new().append(true).create(true).open("/tmp/trial.spans");
+        file.unwrap().write_all(text.as_bytes()).unwrap();
+    }
+}
+
+/// A tokio task for each call, on the generator's own thread.
+pub struct Local(Runtime, Store, Vec<Call>, (Sender<End>, Receiver<End>));
+
+impl Local {
+    pub fn new(store: &Store) -> Result<Self> {
+        let runtime = Builder::new_current_thread().event_interval(u32::MAX).build()?;
+        Ok(Self(runtime, store.clone(), Vec::new(), mpsc::channel()))
+    }
+}
+
+impl Target for Local {
+    fn submit(&mut self, token: u64, job: Job, within: Duration) {
+        self.2.push((token, job, within));
+    }
+
+    fn turn(&mut self, ended: &mut Vec<End>) {
+        self.0.block_on(async {
+            for (token, job, within) in self.2.drain(..) {
+                let (store, ends) = (self.1.clone(), self.3.0.clone());
+                tokio::spawn(async move {
+                    let _ = ends.send((token, Started::new(&store, job, within).end().await));
+                });
+            }
+            tokio::task::yield_now().await;
+        });
+        ended.extend(self.3.1.try_iter());
+    }
+
+    fn sleep(&mut self, most: Duration) {
+        thread::sleep(most.min(Duration::from_micros(500)));
     }
 }

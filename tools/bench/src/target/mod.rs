@@ -12,6 +12,7 @@ use std::time::Duration;
 use hotshard_client::{Done, Job, REQUEST_LIMIT, Write};
 
 pub use callers::{Callers, Tasks, Threads};
+pub use callers::Local;
 pub use embedded::{Caller, Embedded, NodeSetup};
 pub use resp::{Endpoints, Resp, SLOTS};
 
