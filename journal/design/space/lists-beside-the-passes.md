@@ -23,7 +23,7 @@ So only about 1% of the pool was free above the reserve at the kill, and rebuild
 A *relisting* walks the index beside the passes, and changes no count. Passes leave out the victims that lack their lists, and report the others as usual.
 
 - At its start, those victims get empty lists, as do the sparsest other segments that fit. From then on they get every record that is counted or published, and the walk adds the older ones.
-- It sums what it meets in each segment. What the inventory has beyond that is surplus, which surveys leave out. Only an exact survey still has all counted anew.
+- It sums what it meets in each segment. What the inventory has beyond that is surplus, which surveys leave out. An exact survey still has all counted anew, and so does the first answer to a survey while no victim is queued.
 - A drain or a relief gives each shard to the node with the least to read, in steps of 64 MiB. In a test, the emptiest node gets none while it has more to read than the others.
 
 ### Why no live record is missed
@@ -52,6 +52,12 @@ Commit 88c8297e has the switch and `trials.sh`. Its kill with 24M tiny keys show
 
 Kills with 4M tiny keys and too little memory for lists ran only on a very crowded host, with a dev build, and are noise. Of 3.2M updates, 0, 0, 37,000, 458,000 and 889,000 failed before, and 0, 348, 7,700, 67,000 and 103,000 after.
 Two other pairs on that host were worse after: 2.6M failed against 1.2M with 6M keys, and 3,980 against none in `ycsb-a`.
+
+### A test at its edge
+
+At first that answer kept its surplus too. With other changes of the day, `no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time` then failed, so we restored the count there, and it passes.
+**That is no cure.** Of 23 pairs of seeds, the script has a short `Tight` in 3 with the old walks, in 3 with the relisting, and in 2 with that count in every pass that has no victims.
+So at 75% live, a steward that pauses for 300 ms can still stop the others' puts now and then. We did not find why. The head start is then only a second of writes and the queue's room, which is the first thing to look at.
 
 ## What failed: a bound on what is moved but not freed
 

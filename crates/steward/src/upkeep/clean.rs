@@ -228,7 +228,10 @@ impl Cleaner {
         let is_exact = aim == Aim::Forfeit
             || is_new && (cleaning.is_exact || ctx.map.globals.space == Space::Full);
         let (held, own) = (inventory.live_bytes(), shards.all().map(|it| it.census.live).sum());
-        let walks = is_exact && held != own
+        let has_surplus = held > own && held - inventory.surplus() > own + own / SURPLUS_SHARE;
+        // The first victims are chosen by this answer, and none is waiting yet.
+        let walks = is_new && aim == Aim::Survey && has_surplus
+            || is_exact && held != own
             || own > held + held / SURPLUS_SHARE
             || unlisted.iter().any(|id| self.victims.is_taken(*id))
                 && upheld(Rule::WalkForUnlisted)
@@ -236,8 +239,7 @@ impl Cleaner {
         if walks || !upheld(Rule::WalkForUnlisted) {
             unlisted.clear();
         }
-        let has_surplus = || held - inventory.surplus() > own + own / SURPLUS_SHARE;
-        self.relister.is_wanted = !unlisted.is_empty() || held > own && has_surplus();
+        self.relister.is_wanted = !unlisted.is_empty() || has_surplus;
         (self.passes, self.last) = (self.passes + 1, as_of);
         let victims = self.victims.take(self.passes, &unlisted);
         self.effort.begin(ctx, inventory.left_in(&victims), aim);
