@@ -424,7 +424,6 @@ impl Writer {
 }
 
 #[test]
-#[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     let golden = hotshard_golden::Golden::default().shape::<(Head, Block, Kept, Witness)>();
     golden.shape::<(crate::values::Head, crate::values::Row)>().check("ledger-folder");

@@ -27,7 +27,6 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 }
 
 #[test]
-#[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     let (checksums, shard, request) = (Checksums::new(1), ShardId(2), RequestId(3));
     let at = Address { segment: SegmentId(4), born: MapVersion(5), offset: 0 };

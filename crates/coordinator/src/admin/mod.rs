@@ -126,7 +126,6 @@ enum Answer {
 }
 
 #[test]
-#[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     hotshard_golden::Golden::default().shape::<Question>().shape::<Answer>().check("admin");
 }

@@ -116,7 +116,6 @@ impl Account {
 }
 
 #[test]
-#[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
     (hotshard_golden::Golden::default().shape::<(Hello, Call, Account)>())

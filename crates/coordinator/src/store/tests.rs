@@ -159,7 +159,6 @@ async fn a_vote_is_stored_at_once_and_its_win_with_the_next_entry() {
 }
 
 #[test]
-#[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     (hotshard_golden::Golden::default().shape::<hotshard_control::State>())
         .shape::<(super::format::Format, super::Notes, crate::lineup::Lineup)>()
