@@ -1,0 +1,58 @@
+# Trying to break the request path
+
+Date: 2027-01-10
+
+**No write applied twice, out of order or after `TRYAGAIN`.** One older weakness showed: on a busy host, pipes pass for live clients.
+The runs used development builds on four crowded cores. "Before" is 5bc1cf57, and "after" has all changes up to d6d19d57.
+
+## Bytes that the port has read ahead
+
+A pipe sent up to 400,000 commands of the form `SET key number GET` to 5,000 keys, beside 200,000 lookups a second. Each reply names the write before it, so the replies and a closing read show [any change of order](../bugs/redis/a-backlog-taken-for-a-pipe.md).
+
+| What happened | Runs | Result |
+|---|---|---|
+| Nothing, or the client half-closed | 4, two with TLS | All 100,000 were answered, in order. |
+| The client reset or closed the connection, with 20 MiB sent | 4, one with TLS | About 10,000 more writes applied, within 0.3 s. Before, it was 9,000. With TLS it was 28,500, within 0.7 s, since that socket had grown to 2.6 MB. |
+| The node was paused for 0.3 s or 0.9 s | 3, one with TLS | No reply was wrong. |
+| The node was paused or frozen for 2.2 s, and 500 of the keys were written through another node | 5, one with TLS | No old write undid a new one, whether the client gave up or stayed. |
+| Twelve pipes ran at once, and were reset | 1 | No reply was wrong, and the node had 293 MiB at most. Few of their writes yielded, so the bound for all connections may not have been reached. |
+
+## Pipes that pass for live
+
+`valkey-cli --pipe` ran for 1.7 s, beside 200,000 lookups and 3,000 live writes a second. A run counts as live if under half of its commands yielded.
+
+| Pipes to one node | Build | Runs | Live | Runs with failed lookups | Longest request, ms |
+|---|---|---|---|---|---|
+| 1 | Before | 12 | 2 | 0 | 97 |
+| 1 | After | 12 | 3 | 0 | 111 |
+| 8 | Before | 12 | 12 | 0 | 253 |
+| 8 | After | 12 | 12 | 1, with 820 keys | 460 |
+
+No live write failed. Sixteen more runs printed each verdict, on a still busier host. One of them failed 1,760 keys, and the longest request took 584 ms.
+**The look ahead gave no pipe a pace in any of them.** Two older rules in `client/src/flow.rs` did the harm:
+
+- A job has 5 ms to fill its window. When the port's turns are longer, its first read counts as the whole window, which was often 123 writes. The next read then looks like growth.
+- If the port empties the socket once after that, those writes become the client's pace. A thousand of them allow 80,000 writes a second.
+
+We changed neither. Both rules protect live clients, and a live client that is taken for a pipe fares worse than the neighbours of a pipe. `a_pipe_whose_server_takes_long_turns_is_bulk` is expected to fail.
+The next thing to try is to count the onset in the port's turns, and not in time.
+
+## Old writes in an overload
+
+All three servers were stopped for 60 ms in every 64, under 20,000 writes of 5 KB a second. Forty more clients sent `INCR` to two hot keys and 3,000 cold ones. [The rule](../design/overload/old-writes.md) left every counter exact.
+
+| Build | A node and a server die | Large writes completed | `UNKNOWN` | Hot `INCR`s completed, and refused |
+|---|---|---|---|---|
+| Before | No | 125,319 | 0 | 2,266 and 2,326 |
+| After | No | 141,279 | 0 | 3,137 and 5,159 |
+| Before | Yes | 79,433 | 1,031 | 1,600 and 7,432 |
+| After | Yes | 86,254 | 0 | 3,075 and 4,749 |
+
+Each row is one run. The rule looks only at the wait of a key's first write, so it also refuses newer ones behind that if they are short of time. We only read that, and ran no short deadlines.
+
+The rule's simulated test had been moved from three servers to four. It passes on three with the final rule, and now runs on both.
+
+## The standby's timer
+
+Two threads drove one node in short bursts, and walked away 3,400 times for up to 0.9 s. A third thread's 2,927 lookups took 14 ms at most, and the node kept its lease.
+By reading, each setting of the timer is at most one standby ahead, so no order of two settings can leave the node's own thread asleep.
