@@ -7,7 +7,7 @@ The runs used development builds on four crowded cores. "Before" is 5bc1cf57, an
 
 ## Bytes that the port has read ahead
 
-A pipe sent up to 400,000 commands of the form `SET key number GET` to 5,000 keys, beside 200,000 lookups a second. Each reply names the write before it, so the replies and a closing read show [any change of order](../bugs/redis/a-backlog-taken-for-a-pipe.md).
+The port now [reads ahead](../bugs/redis/a-backlog-taken-for-a-pipe.md). A pipe sent up to 400,000 commands of the form `SET key number GET` to 5,000 keys, beside 200,000 lookups a second. Each reply names the write before it, so the replies and a closing read show any change of order.
 
 | What happened | Runs | Result |
 |---|---|---|
