@@ -86,3 +86,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [sets-rate-limits-and-sync](sets-rate-limits-and-sync.md) | 2027-01-10 | The new commands and `sync` beside Valkey. `SISMEMBER` on large sets is the worst gap. |
 | [breaking-the-cutoff-after-a-leap](breaking-the-cutoff-after-a-leap.md) | 2027-01-10 | Whether stepped and wrong wall clocks now cost writes, and the late dating seen once on real processes. |
 | [where-writes-stand](where-writes-stand.md) | 2027-01-10 | Four workloads and a hot rate limit beside Valkey, why rare lookups slowed lone writes, and a rack's loss. |
+| [breaking-bundles-and-indexes](breaking-bundles-and-indexes.md) | 2027-01-10 | Whether a ledger with bundles restores every key, why a patched hash got no index, and what the new pacing costs dense writes. |

@@ -162,7 +162,7 @@ impl Draft {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::collections::BTreeMap;
 
     use proptest::collection::vec;
@@ -187,6 +187,14 @@ mod tests {
         new.extend(old.filter(|_| by > 0).unwrap_or_default());
         new.resize(new.len() + by, by as u8 % 0x80);
         Ok(())
+    }
+
+    /// The key and then the body of a bundle of two entries.
+    pub fn example() -> Vec<u8> {
+        let (database, mut sum) = former(&BTreeMap::new());
+        edit(&database, &mut sum, [("a", 1), ("bb", 2)].into_iter(), grow).unwrap();
+        let Bundle { key, body } = select(&database, LAST, []).unwrap().unwrap();
+        [key, body].concat()
     }
 
     fn changes() -> impl Strategy<Value = Vec<(Vec<u8>, usize)>> {

@@ -427,5 +427,7 @@ impl Writer {
 #[ignore = "`.ci/run formats` runs it"]
 fn golden() {
     let golden = hotshard_golden::Golden::default().shape::<(Head, Block, Kept, Witness)>();
-    golden.shape::<(crate::values::Head, crate::values::Row)>().check("ledger-folder");
+    (golden.shape::<(crate::values::Head, crate::values::Row)>())
+        .bytes("a bundle", &crate::bundles::tests::example())
+        .check("ledger-folder");
 }

@@ -6,7 +6,8 @@ use hotshard_format::Fingerprint;
 use hotshard_format::fields::{Field, FieldsBuf};
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
 use hotshard_format::location::Location;
-use hotshard_format::record::{Kind, Record};
+use hotshard_format::patch::Patch;
+use hotshard_format::record::{Kind, Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_map::Passed;
@@ -241,6 +242,26 @@ fn lookups_of_one_record_share_a_read_and_then_a_copy_with_or_without_ids() {
             }
         }
     }
+}
+
+#[test]
+fn lookups_of_a_patched_hash_share_its_copy_whose_index_is_counted() {
+    let (mut pool, at) = (pool(START), Pool::places("a")[0]);
+    let hash = |count| FieldsBuf::names((0..count).map(u32::to_le_bytes)).into_bytes();
+    let (old, new, record) = (hash(2000), hash(2001), Record { kind: Kind::Hash, ..record("a") });
+    pool.put("a", Record { value: &old, ..record }, at, START);
+    let base = pool.map.known_record(pool.slot_at(at), pool.map.version).unwrap();
+    let patch = Patch::encode(base, None, &old, &new).unwrap();
+    pool.put("a", Record { role: Role::Patch, value: &patch, ..record }, at, START);
+    let taken = |pool: &Pool| pool.reader.as_ref().unwrap().copies().bytes();
+    (0..3).for_each(|_| _ = pool.look_up(&["a"], |_, _| {}));
+    let before = taken(&pool);
+    let (lookups, _) = pool.look_up(&["a"; 20], |_, _| {});
+    let value = |part| lookups.content(part).unwrap().unwrap().value;
+    assert!(value(0) == new && (1..20).all(|part| std::ptr::eq(value(part), value(0))));
+    assert!((0..20).all(|part| lookups.fields(part).unwrap().len() == 2001));
+    pool.look_up(&["a"], |_, _| {});
+    assert!(taken(&pool) > before);
 }
 
 #[test]
