@@ -24,6 +24,23 @@ fn crowded_hosts_refuse_no_update() {
     assert_eq!(tally.figures.of(Request::Update).refused, 0, "{}", tally.figures);
 }
 
+/// A round begins some 2,000 keys, and a period brings 3,000.
+#[test]
+fn a_long_period_does_not_bound_a_bidders_rate() {
+    let sizes = Sizes { nodes: Some(1), auctions: Some(30_000), seconds: Some(1), ..small() };
+    let tally = assert_passes(2, |seed| {
+        let mut plan = Plan::with_links(Links::Cloud, sizes, seed);
+        plan.setup.network = Some(Network { round_trip: 4 * MILLI, ..Network::QUIET });
+        plan.setup.tuning.gather = std::time::Duration::from_millis(5);
+        // The other clients give some lookups less time than a round trip takes.
+        plan.load.rate = 1;
+        plan
+    });
+    let auctions = tally.figures.of(Request::Lookups);
+    assert!(auctions.completed > 55_000 && auctions.refused == 0, "{}", tally.figures);
+    assert!(auctions.quantile(0.5) < 20 * MILLI, "{}", tally.figures);
+}
+
 #[test]
 fn loaders_that_fill_their_links_upset_nothing() {
     let tally = assert_passes(12, |seed| Plan::with_links(Links::Full, small(), seed));
@@ -33,6 +50,12 @@ fn loaders_that_fill_their_links_upset_nothing() {
 #[test]
 fn one_narrow_link_upsets_nothing() {
     assert_passes(4, |seed| Plan::with_links(Links::Narrow, small(), seed));
+}
+
+/// The oldest node has the narrow port. Lost packets make a steward seem silent to it, so it reads that one's log ahead.
+#[test]
+fn a_node_whose_port_is_full_does_not_flood_it_with_a_silent_stewards_log() {
+    assert_passes(1, |_| Plan::with_links(Links::Narrow, Sizes::default(), 5));
 }
 
 #[test]
