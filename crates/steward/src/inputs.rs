@@ -250,7 +250,7 @@ impl Steward {
             Some(fresh) => writes.advance(ctx, &mut parts, id, fresh),
             None => writes.queues.stall(id),
         }
-        ctx.pool_is_due |= writes.inbox.closes_by.is_some();
+        ctx.pacing.pool_is_due |= writes.inbox.closes_by.is_some();
     }
 
     /// Takes in a hot key's record for the value cache.
@@ -307,6 +307,10 @@ impl Steward {
                 &mut self.log.inventory,
                 page,
             ),
+            Waiter::Relister => {
+                let shard = self.shards.get_mut(of.shard());
+                self.cleaner.relister.fetched(ctx, shard, &mut self.log.inventory, page);
+            }
             Waiter::Reaper => self.reaper.fetched(&mut self.shards, of.shard(), page),
             Waiter::Renewal => {
                 self.renewer.fetched(ctx, self.shards.get_mut(of.shard()), page, fetched);
