@@ -215,7 +215,8 @@ impl Credit {
         let more = if is_pressed { in_flight } else { 0 };
         let is_greedy = is_bulk || is_pressed;
         let is_patient = now < grant.patient_until || !has_live;
-        let aim = Aim { target, burst: BURST + even, share: even.max(more), is_greedy, is_patient };
+        let (burst, share) = (BURST + even, even.max(more));
+        let aim = Aim { target, burst, least: 0, share, is_greedy, is_patient };
         grant.control.follow(sample, aim, now);
         // A loader with all its writes under way does not fill its credit, so the control would cut only the others.
         if shared.is_some() && delay > BULK_TARGET {

@@ -6,7 +6,7 @@
 //! - Under the target a window grows, as in TCP's slow start but ever less near the target, as in LEDBAT.
 //! - A sender that does not fill its window is never cut. It keeps room for its rate through many times the usual round trip.
 //! - A queue that stands over the target is cut out of a full window at once, as BBR drains its own.
-//! - If cuts do not shorten it, the path is taken to be that long, and they are undone.
+//! - If cuts do not shorten it, or nothing is left to cut, the path is taken to be that long, and they are undone.
 //!
 //! A *greedy* sender gets no such room and no cut back, since it would fill them at once. A *patient* one would rather
 //! have a longer queue than an idle path, so it allows for twice the spread that the path had while the window was not full.
@@ -62,6 +62,8 @@ pub struct Aim {
     pub target: Duration,
     /// With no queue, it comes to this much more than its rate calls for.
     pub burst: usize,
+    /// Its sender has this much under way however small the window is.
+    pub least: usize,
     /// It grows at least as if it had completed so many bytes in each `target`.
     pub share: usize,
     /// Its sender always has more, and waits for the results. Room to spare would only become a queue.
@@ -238,10 +240,12 @@ impl Control {
         let cuts = excess.cuts + u8::from(in_flight <= self.size + self.size / 4 + aim.burst);
         let uncut =
             excess.uncut.unwrap_or(Uncut { size: self.size, round_trip: excess.round_trip });
+        // Cuts cannot test a window that is near its least, and one quick round trip among them would begin the count again.
+        let is_spent = self.size.max(in_flight) < 2 * aim.least;
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
         let least = if is_first { self.size / 2 } else { 0 };
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));
-        if cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
+        if !is_spent && cuts <= if aim.is_greedy { FUTILE_CUTS.1 } else { FUTILE_CUTS.0 } {
             return *excess = Excess::new(now, cuts, Some(uncut));
         }
         // The wait at the path's end is never distance. A delay that has fallen may be the rest of a queue.

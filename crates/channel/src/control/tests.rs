@@ -5,7 +5,7 @@ use super::*;
 const PIECE: usize = 10_000;
 const TARGET: Duration = Duration::from_millis(10);
 const AIM: Aim =
-    Aim { target: TARGET, burst: PIECE, share: 0, is_greedy: false, is_patient: false };
+    Aim { target: TARGET, burst: PIECE, least: 0, share: 0, is_greedy: false, is_patient: false };
 
 fn at(millis: u64) -> Moment {
     Moment(millis * 1_000_000)
@@ -65,7 +65,9 @@ impl Path {
             }
             for (who, it) in senders.iter_mut().enumerate() {
                 it.waiting = it.offered.map_or(usize::MAX, |more| it.waiting + more);
-                while it.in_flight * PIECE < it.control.size().max(1) && it.waiting > 0 {
+                while it.in_flight * PIECE < it.control.size().max(aim.least).max(1)
+                    && it.waiting > 0
+                {
                     queue.push_back((who, *now));
                     (it.in_flight, it.waiting) = (it.in_flight + 1, it.waiting - 1);
                 }
@@ -175,6 +177,26 @@ fn a_path_that_has_become_longer_keeps_no_light_sender_waiting() {
         path.fill(3000, 100, |_| 2);
         path.fill(10_000, 100, |_| longer);
         assert!(path.senders[0].most_waiting / 5 < 20, "{longer} ms");
+    }
+}
+
+#[test]
+fn a_window_at_its_least_grows_beside_the_queue_of_others() {
+    for (queue, spread) in [(18, 8), (20, 15), (30, 10), (60, 10)] {
+        // One round trip in twenty finds that queue empty.
+        let distance = |now: u64| match drawn(now + (1 << 20), 20) {
+            0 => 2,
+            _ => queue + drawn(now / 5, spread),
+        };
+        let mut path = Path { aim: Aim { least: 2 * PIECE, ..AIM }, ..Path::new(1) };
+        path.senders[0].offered = Some(1);
+        path.fill(3000, 100, |_| 2);
+        for _ in 0..50 {
+            path.senders[0].control.limit(0);
+            path.fill(5000, 100, distance);
+        }
+        let waited = path.senders[0].most_waiting;
+        assert!(waited < 2000, "{waited} ms beside {queue} ms");
     }
 }
 

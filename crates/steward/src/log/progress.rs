@@ -13,7 +13,7 @@ use hotshard_map::Space;
 use super::changes::{Changes, Logged, Progress};
 use super::inventory::Inventory;
 use super::write_back::WriteBack;
-use super::{Log, long_batch};
+use super::{LEAST_WINDOW, Log, long_batch};
 use crate::RECHECK;
 
 /// The lists of this many finished batches are kept for use again.
@@ -67,7 +67,8 @@ impl Log {
             (TARGET + ctx.pacing.gathering + 2 * ctx.pacing.lag, long_batch(&ctx.map));
         // While the pool is tight, all puts wait for relocations.
         let is_patient = ctx.now < self.patient_until || ctx.map.globals.space == Space::Tight;
-        self.window.follow(sample, Aim { target, burst, is_patient, ..Aim::default() }, ctx.now);
+        let aim = Aim { target, burst, least: LEAST_WINDOW, is_patient, ..Aim::default() };
+        self.window.follow(sample, aim, ctx.now);
         self.in_flight -= completed;
     }
 
