@@ -6,7 +6,7 @@
 //! - Under the target a window grows, as in TCP's slow start but ever less near the target, as in LEDBAT.
 //! - A sender that does not fill its window is never cut. It keeps room for its rate through many times the usual round trip.
 //! - A queue that stands over the target is cut out of a full window at once, as BBR drains its own.
-//! - If cuts do not shorten it, or nothing is left to cut, the path is taken to be that long, and they are undone.
+//! - If cuts do not shorten it, or a patient sender has nothing left to cut, the path is taken to be that long, and they are undone.
 //!
 //! A *greedy* sender gets no such room and no cut back, since it would fill them at once. A *patient* one would rather
 //! have a longer queue than an idle path, so it allows for twice the spread that the path had while the window was not full.
@@ -241,7 +241,7 @@ impl Control {
         let uncut =
             excess.uncut.unwrap_or(Uncut { size: self.size, round_trip: excess.round_trip });
         // Cuts cannot test a window that is near its least, and one quick round trip among them would begin the count again.
-        let is_spent = self.size.max(in_flight) < 2 * aim.least;
+        let is_spent = aim.is_patient && self.size.max(in_flight) < 2 * aim.least;
         // With few samples, one late packet can pass for a queue. So the first cut only halves the window.
         let least = if is_first { self.size / 2 } else { 0 };
         self.size = self.size.min(in_flight.saturating_sub(queued).max(least));

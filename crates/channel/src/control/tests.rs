@@ -181,14 +181,15 @@ fn a_path_that_has_become_longer_keeps_no_light_sender_waiting() {
 }
 
 #[test]
-fn a_window_at_its_least_grows_beside_the_queue_of_others() {
+fn a_patient_window_at_its_least_grows_beside_the_queue_of_others() {
     for (queue, spread) in [(18, 8), (20, 15), (30, 10), (60, 10)] {
         // One round trip in twenty finds that queue empty.
         let distance = |now: u64| match drawn(now + (1 << 20), 20) {
             0 => 2,
             _ => queue + drawn(now / 5, spread),
         };
-        let mut path = Path { aim: Aim { least: 2 * PIECE, ..AIM }, ..Path::new(1) };
+        let mut path =
+            Path { aim: Aim { least: 2 * PIECE, is_patient: true, ..AIM }, ..Path::new(1) };
         path.senders[0].offered = Some(1);
         path.fill(3000, 100, |_| 2);
         for _ in 0..50 {
