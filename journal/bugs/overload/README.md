@@ -26,3 +26,4 @@ These bugs are about what waits and what is refused when there is too much work.
 | [server-outgrew-its-margin](server-outgrew-its-margin.md) | 2027-01-10 | A memory server's buffers took far more than it asks for at its start. |
 | [refusals-beside-a-needed-slow-server](refusals-beside-a-needed-slow-server.md) | 2027-01-10 | A slow server that the pool needed caused a few refusals. |
 | [relays-flood-a-full-port](relays-flood-a-full-port.md) | 2027-01-10 | With one narrow link, relays made gigabytes of copies, and healthy nodes were evicted. |
+| [a-window-stuck-at-its-least](a-window-stuck-at-its-least.md) | 2027-01-10 | Beside the queue of other traffic, a log could stay at 1 MB/s. |
