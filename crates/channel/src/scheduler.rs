@@ -5,7 +5,7 @@
 //!
 //! | Kind | Messages | Leaves |
 //! |---|---|---|
-//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart. With time to spare, single keys wait only for the last one's answers |
+//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart or as soon as one is full. With time to spare, single keys wait only for the last one's answers |
 //! | Prompt | A steward's replies and its watermark; the reads that follow an answer | At once; when the round's answers are in |
 //! | Patient | Writes on their way to a steward, and upkeep | With the link's next frame, or when it has been quiet for the *patience* |
 //!
@@ -198,6 +198,11 @@ impl Scheduler {
     #[inline]
     fn least_gap(&self) -> Duration {
         self.period.get() * 3 / 4
+    }
+
+    /// Takes note that a round has `begun` so many of the `keys` that waited. This comes before [`Self::round_began`].
+    pub fn keys_began(&mut self, begun: usize, keys: usize, now: Moment) {
+        self.period.note_begun(begun, keys, now - self.last_round);
     }
 
     /// Takes note of a round that uses this many links for this many new keys.
@@ -440,6 +445,26 @@ mod tests {
         scheduler.job_arrived(2, at(1), Moment::NEVER);
         scheduler.round_has_lookups(started(1), at(1));
         scheduler
+    }
+
+    /// Writes gather by the period, so one that fell in an overload would add frames to it.
+    #[test]
+    fn neither_late_rounds_nor_a_backlog_shorten_the_period() {
+        let period = |(late, backlog): (u64, usize)| {
+            let (mut scheduler, mut now) = (Scheduler::default(), 0);
+            scheduler.set_cluster_size(40, 12);
+            for _ in 0..1000 {
+                let gap = late.max(scheduler.period.get().as_micros() as u64);
+                now += gap;
+                let begun = gap as usize / 4;
+                scheduler.keys_began(begun, begun + backlog, at(now));
+                scheduler.round_began(7, begun + backlog, at(now));
+                scheduler.period.note_load(0.95);
+            }
+            scheduler.period.get().as_micros()
+        };
+        let periods = [(0, 0), (8000, 0), (0, 20_000)].map(period);
+        assert!(periods.iter().all(|it| (1650..1850).contains(it)), "{periods:?}");
     }
 
     #[test]
