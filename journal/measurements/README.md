@@ -75,7 +75,7 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [two-threads-and-narrow-homes-on-loopback](two-threads-and-narrow-homes-on-loopback.md) | 2027-01-10 | With 40 bidders the new build passes 4M, 0.5.0 passes 6M and Valkey 3.5M. It also has an overload, a kill, quarter scale and the pool slice. |
 | [the-whole-rate](the-whole-rate.md) | 2027-01-10 | 40 bidders and a billion keys at 25M lookups a second, beside Valkey. |
 | [a-tenth-of-the-data](a-tenth-of-the-data.md) | 2027-01-10 | Each step of the run with 4 billion keys, rehearsed with 4 bidders. |
-| [the-whole-data](the-whole-data.md) | 2027-01-10 | 4 billion keys of 375 bytes on 203 machines: the load, the rates, and a kill. |
+| [the-whole-data](the-whole-data.md) | 2027-01-10 | 4 billion keys of 375 bytes load in 31 minutes on 200 machines, and serve 7.4M lookups a second. |
 | [a-stewards-ceiling](a-stewards-ceiling.md) | 2027-01-10 | What writes waited for on 75 machines: three traps, and no common ceiling. |
 | [what-requests-cost](what-requests-cost.md) | 2027-01-10 | Each workload and caller beside Valkey, a put beside its floor, savings that did not show, and what holds `ycsb-a`. |
 | [breaking-decisions-and-upgrades](breaking-decisions-and-upgrades.md) | 2027-01-10 | Whether the map survives failing leaders and mixed releases, why large entries never arrived, and why an upgrade waited for a dead host. |

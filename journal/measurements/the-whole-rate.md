@@ -136,6 +136,8 @@ We did not separate the hosts from the sudden start at 20M, or from the changes 
 **In the `Tight`** nearly every put was refused, and table repair stood still three times. The cleaner moved 3M to 5M records a second in bursts, which filled the pool to 99.6%.
 The leader withdrew 641, 893 and 1,263 victims at 13, 27 and 45 s. Each time most of the freeing came 6 to 9 s later, after the last few stewards had ended their walks. The fastest walkers were nearly all stewards of over 440 shards, which lack memory for their lists.
 
+**The failures before that kill are still unexplained.** A repeat was planned, but [the run with 4 billion keys](the-whole-data.md) took all our time on large clusters. That run also had thousands of moves with no fault, which followed [refusals by stuck logs](../bugs/overload/a-window-stuck-at-its-least.md).
+
 ## What stands in the way
 
 1. **A kill at this size can stop puts for most of a minute.** The burst of cleaning fills the pool, and freeing waits for the last steward's walk. In one run with bounded walks, that no longer led to evictions.
