@@ -36,4 +36,4 @@ On `full` links, two sets of 8 and 24 seeds stored as much as before. Their upda
 
 ## What is left
 
-It has not run on real machines. Credit and the windows for reads have the same count, and were not changed.
+Only the model shows the gain, and the rule has not run on real machines or at that size. Credit and the windows for reads have the same count, and were not changed.
