@@ -91,4 +91,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-bundles-and-indexes](breaking-bundles-and-indexes.md) | 2027-01-10 | Whether a ledger with bundles restores every key, why a patched hash got no index, and what the new pacing costs dense writes. |
 | [promise-check-0.6.0](promise-check-0.6.0.md) | 2027-01-10 | Each promise against a record of requests, through the library and the Redis port and on the cloud network, and what the checker can and cannot catch. |
 | [where-real-networks-stand](where-real-networks-stand.md) | 2027-01-10 | Full and noisy links on real processes, beside Valkey and in the simulator, and which aims are still missed. |
-| [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, and why pipes pass for live on a busy host. |
+| [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, why pipes pass for live on a busy host, and what less pacing costs on full links. |

@@ -56,3 +56,28 @@ The rule's simulated test had been moved from three servers to four. It passes o
 
 Two threads drove one node in short bursts, and walked away 3,400 times for up to 0.9 s. A third thread's 2,927 lookups took 14 ms at most, and the node kept its lease.
 By reading, each setting of the timer is at most one standby ahead, so no order of two settings can leave the node's own thread asleep.
+
+## Full links
+
+With [the log's new window rule](../bugs/overload/a-window-stuck-at-its-least.md), the scenarios `full-links`, `overload`, `overload-and-double-failure` and `rude-callers` passed once each.
+So did the loads on links of 100 Mbit/s, on one narrow link and beside late servers, with no eviction. Twelve simulated seeds with 14 nodes on three servers had the same figures with the rule and without, within 3%, and one gave `UNKNOWN` in both.
+
+A wider cluster showed a cost of another change:
+
+```sh
+hotshard-sim SEED --links full --nodes 24 --servers 3 --under-way 60 --value-bytes 1500 --seconds 5
+```
+
+Since 3af76b34, [rare lookups no longer pace a node](where-writes-stand.md). We take it that dense writes then leave in more frames, which full links pay for, but did not count them. Each cell has the puts that completed.
+
+| Seed | Before | With all changes | The same with the former pacing |
+|---|---|---|---|
+| 102 | 61,693 | 55,314 | 61,693 |
+| 107 | 59,011 | 47,239 | 59,011 |
+| 115 | 42,502 | 35,636 | 42,502 |
+| 117 | 54,100 | 43,721 | 54,100 |
+| 101 | 58,289 | 57,677, and 19 bounces | 58,289 |
+| 106 | 14,598 | 9,252, with 5 evictions and 164 `UNKNOWN` | 12,984, with no eviction and 6 `UNKNOWN` |
+
+Of 14 seeds that were not chosen for their result, five lost 10 to 20%, and the others stayed within 6%. None of them had a bounce, an eviction or an `UNKNOWN`.
+Seeds 101 and 106 are listed because they failed, so they do not show how often that happens. Both also fail with the window rule switched off.
