@@ -92,3 +92,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [promise-check-0.6.0](promise-check-0.6.0.md) | 2027-01-10 | Each promise against a record of requests, through the library and the Redis port and on the cloud network, and what the checker can and cannot catch. |
 | [where-real-networks-stand](where-real-networks-stand.md) | 2027-01-10 | Full and noisy links on real processes, beside Valkey and in the simulator, and which aims are still missed. |
 | [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, and why pipes pass for live on a busy host. |
+| [breaking-the-relisting](breaking-the-relisting.md) | 2027-01-10 | Whether lists that come back beside the passes have every live record, and what stopped the updates of one demo. |
