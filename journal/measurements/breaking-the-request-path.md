@@ -81,3 +81,6 @@ Since 3af76b34, [rare lookups no longer pace a node](where-writes-stand.md). We 
 
 Of 14 seeds that were not chosen for their result, five lost 10 to 20%, and the others stayed within 6%. None of them had a bounce, an eviction or an `UNKNOWN`.
 Seeds 101 and 106 are listed because they failed, so they do not show how often that happens. Both also fail with the window rule switched off.
+
+**We kept the new pacing.** The former one is in 15ecd59d. With it, two of 21 simulated tests failed that pass without it: `no_put_lacks_room_while_a_steward_is_paused_for_a_third_of_the_time`, with 1,653 `OOM`, and `a_double_failure_in_an_overload_gives_no_unknown`.
+We did not trace them. Both scripts fail in a few seeds on any build, so any change of timing can turn them. The next thing to try is to pace a node that has many writes under way, however rare its lookups are.
