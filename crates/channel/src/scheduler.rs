@@ -87,7 +87,6 @@ pub struct Jobs {
 pub struct Scheduler {
     pub period: Period,
     last_round: Moment,
-    last_with_lookups: Moment,
     /// A steward's to the members or to the servers, whichever are more.
     most_links: usize,
     /// No waiting job can spare more time than this.
@@ -174,11 +173,10 @@ impl Scheduler {
     }
 
     /// Takes note that a round which began with these jobs has lookups in it. Writes are held back
-    /// if such rounds follow each other closely, since there are then frames to ride on.
+    /// for their sake, since there are then frames to ride on.
     pub fn round_has_lookups(&mut self, jobs: Jobs, now: Moment) {
         self.period.has_batches = !jobs.all_single;
-        let last = std::mem::replace(&mut self.last_with_lookups, now);
-        if now - last < 2 * self.period.get() && !self.would_idle(jobs, now) {
+        if now - self.last_round < 2 * self.period.get() && !self.would_idle(jobs, now) {
             self.own_paced_until = now + MEMORY;
         }
     }
@@ -413,21 +411,6 @@ mod tests {
     }
 
     #[test]
-    fn rare_lookups_do_not_pace_the_writes_between_them() {
-        for (gap, is_paced) in [(100, true), (5000, false)] {
-            let (mut scheduler, jobs) = (Scheduler::default(), started(20));
-            for micros in (0..100_000).step_by(100) {
-                scheduler.job_arrived(50, at(micros), Moment::NEVER);
-                if micros % gap == 0 {
-                    scheduler.round_has_lookups(jobs, at(micros));
-                }
-                scheduler.round_began(2, 1, at(micros));
-            }
-            assert_eq!(!scheduler.gathering(at(100_000)).is_zero(), is_paced);
-        }
-    }
-
-    #[test]
     fn a_steward_is_patient_only_while_it_hears_of_paced_rounds() {
         let mut scheduler = Scheduler::default();
         scheduler.heard(PERIOD, at(0));
@@ -440,7 +423,6 @@ mod tests {
     fn paced(period: u64, members: usize, servers: usize) -> Scheduler {
         let mut scheduler = Scheduler::new(Duration::from_micros(period));
         scheduler.set_cluster_size(members, servers);
-        scheduler.round_has_lookups(started(1), at(0));
         scheduler.round_began(2, 20, at(0));
         scheduler.job_arrived(2, at(1), Moment::NEVER);
         scheduler.round_has_lookups(started(1), at(1));
