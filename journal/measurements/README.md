@@ -92,5 +92,5 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [promise-check-0.6.0](promise-check-0.6.0.md) | 2027-01-10 | Each promise against a record of requests, through the library and the Redis port and on the cloud network, and what the checker can and cannot catch. |
 | [where-real-networks-stand](where-real-networks-stand.md) | 2027-01-10 | Full and noisy links on real processes, beside Valkey and in the simulator, and which aims are still missed. |
 | [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, why pipes pass for live on a busy host, and what less pacing costs on full links. |
-| [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, and why pipes pass for live on a busy host. |
 | [breaking-the-relisting](breaking-the-relisting.md) | 2027-01-10 | Whether lists that come back beside the passes have every live record, and what stopped the updates of one demo. |
+| [final-check-0.6.0](final-check-0.6.0.md) | 2027-01-10 | The record, every scenario, 20,000 seeds and the scripts of old bugs on the release. No answer was wrong, and late stewards now stop puts for longer than in 0.5.0. |
