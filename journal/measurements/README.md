@@ -94,3 +94,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, why pipes pass for live on a busy host, and what less pacing costs on full links. |
 | [breaking-the-request-path](breaking-the-request-path.md) | 2027-01-10 | Faults against the look ahead, the refusal of old writes and the standby's timer, and why pipes pass for live on a busy host. |
 | [breaking-the-relisting](breaking-the-relisting.md) | 2027-01-10 | Whether lists that come back beside the passes have every live record, and what stopped the updates of one demo. |
+| [figures-0.6.0](figures-0.6.0.md) | 2027-01-10 | The release beside 0.5.0, Valkey and the first version: every run, and where the time goes. |

@@ -59,7 +59,21 @@ In an earlier build, two of five runs with a secret and one of three without too
 
 ## What it costs
 
-The figures are in [the performance page](../../../docs/performance.md#encryption). Links without a secret are as fast as they were: offered its share, a server took 21.7 to 23.0 µs a frame, against 22.1 to 23.3 before.
+In a profile on a Xeon, encryption took a seventh of a busy memory server's time. [The release's figures](../../measurements/figures-0.6.0.md#short-runs) came later.
+These are three runs of 5 s each, in a plain build of `a0b43ebd`, with 6M keys, or 4M for the slice, which has 26 bidders here. They ran on an EPYC without AVX-512, where the cipher has no vector code. No run had a wrong answer.
+
+| Set-up | Links to the pool | p50 | p99 | p99 of updates | Cores of the memory servers |
+|---|---|---|---|---|---|
+| Full shape, 5M | Plain | 3.63, 3.73, 3.46 | 7.94, 9.98, 7.68 | 31.1, 33.5, 30.7 | 4.83, 4.90, 4.82 |
+| | Encrypted | 6.14, 5.12, 4.99 | 14.3, 12.1, 12.0 | 46.3, 40.7, 40.4 | 5.05, 5.17, 5.21 |
+| Quarter scale, 5M | Plain | 1.16, 1.00, 1.10 | 1.91, 1.70, 1.76 | 8.77, 8.06, 8.45 | 2.45, 2.33, 2.47 |
+| | Encrypted | 4.19, 2.11, 1.66 | 69.1, 28.0, 52.0 | 110, 50.7, 87.0 | 2.89, 2.76, 2.69 |
+| Pool slice, 4.17M | Plain | 2.04, 1.94, 1.96 | 3.66, 3.55, 3.62 | 12.1, 12.2, 12.3 | 1.86, 1.83, 1.86 |
+| | Encrypted | 11.1, 8.19, 9.02 | 67.1, 111, 47.9 | 126, 219, 94.7 | 1.95, 1.95, 1.93 |
+
+The encrypted runs had `bench --secret`. The slice's plain runs had `--secret --plain-pool-links`, and the other plain ones no secret.
+
+Links without a secret are as fast as they were: offered its share, a server took 21.7 to 23.0 µs a frame, against 22.1 to 23.3 before.
 
 | Run | Frames to the pool for each lookup, plain | Encrypted | Cores of the coordinators, plain | Encrypted |
 |---|---|---|---|---|
