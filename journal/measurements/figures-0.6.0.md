@@ -176,3 +176,25 @@ Over steps of 100 ms, the p99's correlation is 0.43 with hedged reads, 0.39 with
 | 16M | 2 | 5.28 | 100 or more | 100 or more |
 
 The store passes half of the model's rate. **What stands in the way is the work for each key**: at 7M, computing is 63% of the bidders' CPU time. Eight cores are idle while six of the bidders' threads queue for the two that each is bound to.
+
+## Other callers at lower rates
+
+The single runs of the port, tokio and encrypted links all failed, so a second sitting looked for the rates that they pass. It had the same commits in plain builds, at full shape, with 12M keys and runs of 6 s. No answer was wrong.
+The CPUs waited 12 s for the host in the first round of 0.6.0, 3 s in that of 0.5.0, and under 1 s in the others. Time ran out before the third round of tokio.
+
+| Run | Rate | Passed | p50 | p99 | After a shift | p99 of updates | Cores used |
+|---|---|---|---|---|---|---|---|
+| A pipeline | 5M | 3 of 3 | 3.84, 3.36, 3.57 | 8.06, 6.46, 7.04 | 7.42, 6.59, 7.46 | 34.3, 30.8, 32.6 | 23.5, 23.4, 23.4 |
+| | 6M | 3 of 3 | 4.48, 4.22, 4.42 | 9.15, 8.10, 9.34 | 8.45, 7.94, 7.81 | 38.1, 36.1, 37.9 | 24.5, 24.1, 24.4 |
+| Encrypted | 4M | 2 of 3 | 6.14, 3.97, 4.19 | 16.9, 7.01, 7.68 | 15.7, 7.52, 8.38 | 44.8, 32.6, 34.6 | 24.4, 23.1, 23.0 |
+| | 5M | 1 of 3 | 7.71, 4.83, 5.54 | 25.1, 9.15, 13.2 | 27.8, 8.70, 10.0 | 60.2, 36.9, 41.0 | 25.8, 23.7, 24.5 |
+| | 6M | 0 of 3 | 12.0, 6.62, 8.83 | 45.3, 23.6, 27.4 | 43.8, 15.0, 25.9 | 92.2, 55.3, 64.5 | 27.1, 25.4, 26.6 |
+| Tokio | 2M | 2 of 2 | 3.90, 4.05 | 7.04, 6.88 | 6.75, 6.66 | 27.0, 27.6 | 23.7, 23.7 |
+| | 3M | 1 of 2 | 4.93, 4.86 | 9.98, 8.45 | 11.0, 8.58 | 35.8, 34.3 | 24.6, 24.5 |
+| | 4M | 0 of 2 | 5.54, 5.82 | 11.9, 12.2 | 11.7, 11.7 | 39.7, 39.4 | 25.4, 25.9 |
+| The port | 5M | 1 of 3 | 26.2, 3.31, 3.38 | 692, 8.90, 8.10 | 774, 11.2, 7.65 | 639, 38.9, 34.8 | 26.3, 23.3, 23.8 |
+| | 6M | 0 of 3 | 391, 79.9, 114 | 1122, 537, 459 | 963, 430, 408 | 232, 179, 172 | 28.4, 28.3, 28.6 |
+| The port of 0.5.0 | 5M | 2 of 3 | 4.13, 2.99, 2.90 | 60.9, 6.27, 6.02 | 9.66, 6.27, 4.74 | 98.3, 25.0, 29.2 | 24.5, 23.3, 22.8 |
+| | 6M | 0 of 3 | 5.38, 5.06, 18.7 | 22.1, 31.4, 436 | 19.3, 26.9, 467 | 80.9, 69.6, 172 | 26.8, 27.1, 28.6 |
+
+**The port was slower than that of 0.5.0 in all six pairs.** At 6M it completed 89 to 97% of the lookups, where 0.5.0 completed all. We did not look for the cause.
