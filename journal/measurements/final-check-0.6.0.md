@@ -9,7 +9,7 @@ This is the check of `e3b1c49c`, the last change to the product. It used develop
 |---|---|
 | 20,000 new simulator seeds: 8,000 plain, and 1,000 for each of twelve sets of flags | None failed. |
 | [The independent record](promise-check-0.6.0.md), repeated | Every promise was kept. [See below](#the-record). |
-| The 64 scenarios of CI | All passed. One had a p99 of 10.9 ms against 10, and 6.1 without the host's pauses. |
+| The 64 scenarios of CI | In the first run all passed, though one had a p99 of 10.9 ms against 10, and 6.1 without the host's pauses. [In the second, one failed.](#an-unknown-in-ci) |
 | `soak`, on 8 cores | It passed, with 22.9M operations, flat memory and no `UNKNOWN`. |
 | The 19 other scenarios that CI leaves out, on 12 cores | Every history was right, and 15 passed. [See below](#the-scenarios). |
 | The 241 scripts of old bugs, on 4 cores each, or 12 for the eleven about limits | 231 held, two showed a bug, and eight could not set their case up. [See below](#the-scripts-of-old-bugs). |
@@ -41,6 +41,12 @@ It reported one gap in a feed. That run's pool was full, with 221,000 `OOM`, and
 | `heavy-repair` | The p99 was 18.5 ms against 10. | Yes |
 | `forty-nodes-cuts` | It served 423,000 requests a second against 500,000. It needs 24 cores, and we had given it 12 and started two more clusters on them. On 24 it served 1.04M, and passed. | No bug |
 | `late-stewards` | Puts stopped for 6.6 s, against 2. | It is now. |
+
+### An UNKNOWN in CI
+
+In the second run of CI, with nothing else running, one write of `overload-and-double-failure` ended as `UNKNOWN`. Its limit is none. The history was right.
+We then ran it 16 times on each of two builds, side by side. `5bc1cf57` failed three times, with 1, 3 and 5 such writes, and `e3b1c49c` never.
+So it is probably the bug that [refusing old writes](../design/overload/old-writes.md) made rarer and did not cure. We did not trace that write. The scenario is unchanged, so it can fail CI, perhaps in one run of twenty.
 
 ### Late stewards
 
